@@ -16,6 +16,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
 | [backup-floods-audit-log](backup-floods-audit-log.md) | A backup makes a deed for each minute of each shard, and so pushes out the audit log | fixed |
 | [backup-forgets-notes-and-zones-after-rewind](backup-forgets-notes-and-zones-after-rewind.md) | After a cluster went back to old disks, the next backup erased the last copy of zones, notes and closes | fixed |
+| [backup-hides-damage-to-last-copy](backup-hides-damage-to-last-copy.md) | `backup` silently deleted its damaged last copy of what a cluster had lost | fixed |
+| [backup-ignores-zone-put-again-before-finalize](backup-ignores-zone-put-again-before-finalize.md) | Before `finalize`, a zone that is put again after a start from old disks is restored in its superseded form | fixed |
 | [backup-ignores-zone-put-again](backup-ignores-zone-put-again.md) | After a start from old disks, a zone that is put again is still restored in its superseded form | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
 | [backup-unrestorable-after-going-back](backup-unrestorable-after-going-back.md) | One backup before `finalize` left a folder that the earlier release could never restore | fixed |
@@ -23,10 +25,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
-| [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, also to a webhook that was down | **open** |
+| [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | **open** |
 | [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
 | [damaged-audit-object-reads-as-true](damaged-audit-object-reads-as-true.md) | A damaged or missing object of the audit log was read as true | fixed |
 | [damaged-newer-disk-deleted](damaged-newer-disk-deleted.md) | A newer disk that came back damaged, after the others had gone back in time, had its files deleted | fixed |
+| [deeds-dropped-beside-slow-archive](deeds-dropped-beside-slow-archive.md) | The audit log could drop deeds while a slow archive was taking them | fixed |
 | [deeds-lost-in-unmounted-archive](deeds-lost-in-unmounted-archive.md) | Deeds were moved into an empty mount point, and were lost when the share returned | fixed |
 | [deleted-zone-returns](deleted-zone-returns.md) | A change was made twice across a short cut, and undid a later one | fixed |
 | [distress-hold-stays-behind](distress-hold-stays-behind.md) | The hold of distress stayed where the call began, so the rest of the casualty's way expired | fixed |
@@ -38,11 +41,13 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
+| [hold-lacks-way-before-call](hold-lacks-way-before-call.md) | A hold of distress covered only two minutes of the casualty's way before its call | fixed |
+| [hold-misses-backlog-of-trackless-casualty](hold-misses-backlog-of-trackless-casualty.md) | A casualty with no track was held only at its last place, if its positions came in a backlog | fixed |
 | [kill-loses-unsaved-deeds](kill-loses-unsaved-deeds.md) | A deed that was done while the controller was away was lost if its node was killed | fixed |
 | [large-state-skips-leap-until-finalize](large-state-skips-leap-until-finalize.md) | Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks | **open** |
 | [larger-cluster-spoils-old-archive](larger-cluster-spoils-old-archive.md) | A cluster with more shards wrote into another's archive, and made it unreadable | fixed |
 | [last-known-drops-ships-below-limit](last-known-drops-ships-below-limit.md) | `/v1/last-known` drops ships though there are fewer than 20,000 | fixed |
-| [late-position-resent-after-a-minute](late-position-resent-after-a-minute.md) | A late position that is sent again over a minute later is stored again, under the same `seq` | **open** |
+| [late-position-resent-after-a-minute](late-position-resent-after-a-minute.md) | A late position that is sent again over a minute later is stored again, under the same `seq` | fixed |
 | [late-position-stored-twice](late-position-stored-twice.md) | A late position that was sent again at once was stored again, under another `seq` | fixed |
 | [line-with-two-ids](line-with-two-ids.md) | A line that gave `seq` or `sensor` twice was known by the first to a busy gateway, and saved under the last | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
@@ -54,13 +59,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
 | [notes-erase-deeds-despite-archive](notes-erase-deeds-despite-archive.md) | An officer could erase everybody's deeds in seconds, even with a healthy archive | fixed |
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
-| [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | **open** |
+| [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | fixed |
 | [once-fast-clock-splices-histories](once-fast-clock-splices-histories.md) | If clocks had ever been fast at a boot, a returning disk was joined unseen to another history, and saved observations vanished | fixed |
 | [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | **open** |
 | [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
-| [refusals-only-counted-on-full-disk](refusals-only-counted-on-full-disk.md) | On a nearly full disk a feed's refusals are only counted | **open** |
+| [refusals-only-counted-on-full-disk](refusals-only-counted-on-full-disk.md) | On a nearly full disk a feed's refusals are only counted | fixed |
 | [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster had lost a ship's new name, a restore brought that back even if the old one had been posted again since | fixed |
 | [remade-shard-overwrites-first](remade-shard-overwrites-first.md) | A shard that was made again after a vouch deleted the only copy of the first | fixed |
+| [repeated-note-dropped-after-merge](repeated-note-dropped-after-merge.md) | After two alerts are merged, a second note with the same words is confirmed and dropped | fixed |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
@@ -91,6 +97,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
 | [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
 | [watch-list-loses-entries](watch-list-loses-entries.md) | Two supervisors who add to a watch list at once lose one entry | fixed |
+| [webhook-loses-closed-alerts-without-archive](webhook-loses-closed-alerts-without-archive.md) | With no archive, a webhook that was down never gets a shard's closed alerts beyond 20,000 | fixed |
 | [webhook-misses-closed-alerts](webhook-misses-closed-alerts.md) | Closed alerts beyond 20,000 never reached a webhook that was down, and could miss a healthy archive | fixed |
 | [week-old-backup-restores-to-nothing](week-old-backup-restores-to-nothing.md) | A restore reported success for history that the cluster deleted at once | fixed |
 | [zone-save-undoes-colleague](zone-save-undoes-colleague.md) | Saving a zone undoes a colleague's change, or brings a deleted zone back | fixed |
@@ -106,8 +113,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
+| [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md) | When a casualty sinks, her alarm can pass to a lifeboat that radar first saw close beside her, and sail away with it | **open** |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
-| [asterix-leaves-out-distress](asterix-leaves-out-distress.md) | Beyond 65,536 tracks, `asterix` may leave out one in distress | **open** |
+| [asterix-leaves-out-distress](asterix-leaves-out-distress.md) | Beyond 65,536 tracks, `asterix` may leave out one in distress | fixed |
 | [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | fixed |
 | [atak-cancel-after-reconnect](atak-cancel-after-reconnect.md) | ATAK's cancellation is lost if it comes on another connection than its alert | fixed |
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
@@ -115,6 +123,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
 | [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that told of trouble with none of the known words for it reached no officer | fixed |
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
+| [call-misses-later-namesake](call-misses-later-namesake.md) | A call with no position reaches only the first of two namesakes to appear | fixed |
+| [call-swallowed-after-clock-is-put-back](call-swallowed-after-clock-is-put-back.md) | After a fast clock is put back, its old cancellation hides or ends its new call | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
 | [calls-out-of-order-after-outage](calls-out-of-order-after-outage.md) | If the cluster is away or paused, or two feeds hear a ship, an alarm can stay on a ship that has cancelled, until it runs out | fixed |
@@ -123,11 +133,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cancellation-lost-at-shard-edge](cancellation-lost-at-shard-edge.md) | A saved cancellation ends no alarm if its rough position lies across a shard's edge | fixed |
 | [cancellation-misses-call-with-its-own-track](cancellation-misses-call-with-its-own-track.md) | A ship's cancellation does not end its call, if a wrong position gave that call a track of its own | fixed |
 | [cancellation-undone-by-other-feed](cancellation-undone-by-other-feed.md) | A saved cancellation is undone within seconds by a feed that did not hear it | fixed |
+| [cancellation-waits-behind-full-call](cancellation-waits-behind-full-call.md) | A feed's cancellation waits for ever behind another craft's call that gets `full` | fixed |
+| [cancellations-copy-ends-namesakes-alarm](cancellations-copy-ends-namesakes-alarm.md) | A second copy of one ship's cancellation ends the alarm of a far namesake | fixed |
 | [cancelled-alarm-stays](cancelled-alarm-stays.md) | A cancelled alarm stays if the call's position was far off, or the ship's clock is fast | fixed |
 | [cancelled-call-leaves-no-trace](cancelled-call-leaves-no-trace.md) | A MAYDAY whose cancellation arrives first leaves no alert | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
 | [cancelled-call-returns-after-restore](cancelled-call-returns-after-restore.md) | After a restore, a repeat of a cancelled call raises a new emergency | fixed |
 | [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | A kill soon after a long outage ended silent tracks, and casualties of 0.9.0 then got no alert | fixed |
+| [click-acknowledges-unread-mayday](click-acknowledges-unread-mayday.md) | A click meant for a routine text acknowledged the same ship's MAYDAY | fixed |
 | [close-of-merged-alert-is-lost](close-of-merged-alert-is-lost.md) | Closing an alert that has just been merged gets 200, but nothing is kept | fixed |
 | [close-swallows-delayed-fire-text](close-swallows-delayed-fire-text.md) | A delayed text or call is dropped if a later, different one of its ship has been closed | fixed |
 | [closed-call-raised-again](closed-call-raised-again.md) | A repeat of a closed call raises a new emergency once its ship has a track on another shard | fixed |
@@ -138,9 +151,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-4-silent-casualty-leaves-playback](console-4-silent-casualty-leaves-playback.md) | A ship that goes silent in distress leaves playback after some minutes | fixed |
 | [console-5-alarm-unnoticed](console-5-alarm-unnoticed.md) | A new alarm can be out of sight, or count as acknowledged already | fixed |
 | [console-9-year-stops-console](console-9-year-stops-console.md) | One digit too many in a year stops the whole console, with its distress bar | fixed |
-| [corrected-clock-cannot-cancel](corrected-clock-cannot-cancel.md) | A sensor whose fast clock has been corrected cannot cancel its earlier call, and is answered `over` | **open** |
+| [corrected-clock-cannot-cancel](corrected-clock-cannot-cancel.md) | A sensor whose fast clock has been corrected cannot cancel its earlier call, and is answered `over` | fixed |
 | [csv-default-status-read-as-sart](csv-default-status-read-as-sart.md) | A table that spells out the default status in the standard's words puts every ship in distress | fixed |
 | [csv-squawk-without-position-dropped](csv-squawk-without-position-dropped.md) | A table's distress is dropped if its row has no position | fixed |
+| [day-old-cancellation-refused](day-old-cancellation-refused.md) | A late cancellation that is over a day old is refused, though its call is taken | fixed |
 | [distress-in-backlog-refused-as-late](distress-in-backlog-refused-as-late.md) | Distress early in a long stall is refused as late, and raises no alarm | fixed |
 | [distress-invented-from-text](distress-invented-from-text.md) | A text about another ship's distress puts its sender in distress | fixed |
 | [distress-lost-in-cluster-outage](distress-lost-in-cluster-outage.md) | A call that a feed heard while the cluster was away for over 30 s never raised an alarm | fixed |
@@ -149,6 +163,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [distress-sails-off-with-another-boat](distress-sails-off-with-another-boat.md) | When a ship in distress falls silent, its alarm sails off with another boat | fixed |
 | [distress-saved-but-never-shown](distress-saved-but-never-shown.md) | A distress call with a rough or repeated position is saved and never shown | fixed |
 | [distress-without-new-position](distress-without-new-position.md) | A MAYDAY or a DSC alert is never shown if no position follows it | fixed |
+| [doubt-outlasts-two-relays-cancellations](doubt-outlasts-two-relays-cancellations.md) | An alert with `doubt` stays active though both of the relays that brought its call bring the cancellation | fixed |
 | [drills-raise-alarms-since-fix](drills-raise-alarms-since-fix.md) | A fix to safety texts had drills, acknowledgements and some cancellations raise an alarm | fixed |
 | [dsc-alert-held-behind-gps](dsc-alert-held-behind-gps.md) | A radio's alert waits for minutes if the radio has sent only its own fixes before | fixed |
 | [dsc-alert-wiped-by-ais](dsc-alert-wiped-by-ais.md) | A DSC alert ends after 15 s if the ship's AIS comes over another connection | fixed |
@@ -163,6 +178,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [far-namesake-cancels-by-call](far-namesake-cancels-by-call.md) | A far namesake's cancellation ends a real alarm if it comes as a call or a late position | fixed |
 | [fast-clock-cancellation-ends-later-call](fast-clock-cancellation-ends-later-call.md) | If a sender's clock is fast, a repeated cancellation ends a later call | fixed |
+| [feed-drops-maydays-words](feed-drops-maydays-words.md) | A feed passed on a MAYDAY without its words, so new ones neither showed nor sounded | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
 | [feed-marks-far-namesake-in-distress](feed-marks-far-namesake-in-distress.md) | A DSC alert makes a feed put a calm namesake far away in distress | fixed |
 | [feed-merges-nameless-calls](feed-merges-nameless-calls.md) | In an outage, a feed drops one of two nameless casualties that are miles apart | fixed |
@@ -175,35 +191,46 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
 | [late-beacon-raises-nothing](late-beacon-raises-nothing.md) | A beacon that reached a feed 16 minutes late raised nothing | fixed |
+| [late-call-ties-casualty-to-far-namesake](late-call-ties-casualty-to-far-namesake.md) | After one late call, a casualty's fresh call goes to a far namesake, which can then cancel it | fixed |
+| [late-cancellation-ends-later-fire-text](late-cancellation-ends-later-fire-text.md) | A late cancellation ends a later text of fire, if a routine text followed that | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [late-feed-distress-waits-for-dead-shard](late-feed-distress-waits-for-dead-shard.md) | While one shard is down, `feed --late` passes on no distress | fixed |
 | [late-feed-falls-behind](late-feed-falls-behind.md) | `feed --late` falls ever further behind a steady stream, and distress waits in its queue | fixed |
+| [late-mayday-loses-position](late-mayday-loses-position.md) | A MAYDAY by satellite has no position, though its ship was heard a minute before | fixed |
 | [later-call-position-dropped](later-call-position-dropped.md) | A casualty's newer, sharper position is confirmed and thrown away | fixed |
 | [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
+| [man-overboard-sails-off-with-ship](man-overboard-sails-off-with-ship.md) | A nameless man overboard 10 m from a ship sails away on her track | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
 | [mayday-dropped-by-decoders](mayday-dropped-by-decoders.md) | Some texts that begin with MAYDAY are dropped, or read as a cancellation | fixed |
 | [mayday-put-at-older-position](mayday-put-at-older-position.md) | A MAYDAY is put at the position that arrived last, and not at the newest | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
+| [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
 | [mistaken-identify-keeps-distress](mistaken-identify-keeps-distress.md) | After a mistaken `identify` is put right, the distress alert stays on the wrong boat | fixed |
 | [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
 | [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
 | [more-safety-texts-misjudged](more-safety-texts-misjudged.md) | "MOB MOB MOB" raised no alarm, and "ROGER MAYDAY" raised one | fixed |
 | [nameless-call-cannot-be-cancelled](nameless-call-cannot-be-cancelled.md) | The cancellation of a call with no identity is answered `over`, and does nothing | fixed |
+| [nameless-callers-count-as-one](nameless-callers-count-as-one.md) | Two nameless callers 1.2 km apart get one alert | fixed |
 | [nameless-distress-never-ends](nameless-distress-never-ends.md) | The alarm of an aircraft with no identity never ends | fixed |
 | [namesake-cancels-anothers-alarm](namesake-cancels-anothers-alarm.md) | A cancellation from a second ship with the same MMSI, some kilometres off, ends the casualty's alarm | fixed |
 | [namesake-cancels-called-casualty](namesake-cancels-called-casualty.md) | A far namesake's cancellation ends the alarm of a casualty that is known only by its call | fixed |
 | [namesake-cancels-seldom-heard-casualty](namesake-cancels-seldom-heard-casualty.md) | A far namesake's cancellation ends a real alarm if either ship has sent only one fix | fixed |
 | [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
-| [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | **open** |
+| [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | unavoidable |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
+| [old-acknowledgement-silences-merged-alert](old-acknowledgement-silences-merged-alert.md) | An acknowledgement of a merged alert silences words of trouble that came after it | fixed |
+| [old-action-covers-new-call](old-action-covers-new-call.md) | An action on an older version ends or silences a new call that has sounded the alert again | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
 | [old-cancellation-ends-restored-call](old-cancellation-ends-restored-call.md) | After a restore, a cancellation ends a call that was made after it | fixed |
 | [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
 | [old-shelve-undoes-unshelving](old-shelve-undoes-unshelving.md) | A shelve that waited in a paused node undoes the end of that shelving | fixed |
+| [old-wild-fix-invents-casualty](old-wild-fix-invents-casualty.md) | Just after one wild fix, a call with no position raises a second alert there, and needs a position to be cancelled | unavoidable |
+| [order-across-a-small-clock-step](order-across-a-small-clock-step.md) | If a clock is put back between a call and its cancellation, so that this is dated first, the alarm may stay | unavoidable |
+| [overboard-alarm-leaves-tracked-swimmer](overboard-alarm-leaves-tracked-swimmer.md) | A swimmer who is tracked and then flagged drifts away from his alarm | fixed |
 | [pair-raises-closed-call-again](pair-raises-closed-call-again.md) | The second feed of a redundant pair raises a closed MAYDAY again | fixed |
 | [paused-node-cancels-newer-call](paused-node-cancels-newer-call.md) | A node that wakes from a pause dates a waiting cancellation as new, and ends a later alarm | fixed |
 | [placed-call-marks-far-namesake](placed-call-marks-far-namesake.md) | A call with a position puts a far namesake in distress | fixed |
@@ -212,40 +239,52 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
-| [recovered-call-too-young](recovered-call-too-young.md) | After a feed's restart, a cancelled call in its spool can be raised again with a doubt | **open** |
+| [recovered-call-too-young](recovered-call-too-young.md) | After a feed's restart, a cancelled call in its spool can be raised again with a doubt | fixed |
 | [rejected-alert-blocks-webhook](rejected-alert-blocks-webhook.md) | One post that a webhook always rejected held up all the alerts behind it | fixed |
 | [rejected-distress-starves-at-webhook](rejected-distress-starves-at-webhook.md) | After a webhook rejects one post, its distress is not posted again while other alerts keep changing | fixed |
+| [rejected-distress-still-starves](rejected-distress-still-starves.md) | Distress that has twice shared a rejected post never reaches a webhook while other alerts keep being rejected | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
 | [repeated-note-dropped](repeated-note-dropped.md) | An officer's note gets 200 and is dropped if that officer has used its words before | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
 | [resend-keeps-alert-fresh](resend-keeps-alert-fresh.md) | Resends of one call keep its alert from going stale | fixed |
-| [restarted-cot-misses-cancellation](restarted-cot-misses-cancellation.md) | If distress ends while `cot` is down, the 911 alert is never cancelled | **open** |
+| [resent-fast-cancellation-ends-new-call](resent-fast-cancellation-ends-new-call.md) | A fast sensor's resent cancellation ends a later call from another place | fixed |
+| [restarted-cot-misses-cancellation](restarted-cot-misses-cancellation.md) | If distress ends while `cot` is down, the 911 alert is never cancelled | fixed |
 | [restore-makes-distress-stale-and-double](restore-makes-distress-stale-and-double.md) | A recovery of over 15 minutes makes distress stale, and gives the casualty a second alert | fixed |
 | [restore-merges-two-casualties](restore-merges-two-casualties.md) | After a restore, one casualty's alert is merged into a far namesake's | fixed |
 | [restored-distress-moves-to-namesake](restored-distress-moves-to-namesake.md) | After a restore, a casualty's emergency moves to a calm namesake far away | fixed |
 | [rounded-relay-raises-second-alarm](rounded-relay-raises-second-alarm.md) | A late relay that rounds the position of a casualty under way can raise a second alarm | fixed |
 | [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
-| [safety-texts-misjudged](safety-texts-misjudged.md) | Some safety texts raise distress wrongly, and some calls are only shown as texts | **open** |
+| [safety-texts-misjudged](safety-texts-misjudged.md) | A plea with no words raises nothing | fixed |
 | [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
 | [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
+| [second-close-not-told-to-other-shards](second-close-not-told-to-other-shards.md) | If two closed calls of one craft have the same time, a repeat of the second can raise it again | fixed |
 | [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
+| [short-text-after-sos-raises-distress](short-text-after-sos-raises-distress.md) | A short safety text that opens with SOS raises distress even if it is no call, as in "SOS LIGHT FOR SALE" | **open** |
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
-| [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | **open** |
+| [slow-boot-hides-distress-from-webhook](slow-boot-hides-distress-from-webhook.md) | Distress that is raised under a slow clock never reaches a webhook that was down until the next restart | fixed |
+| [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | unavoidable |
 | [slow-clock-call-raises-nothing](slow-clock-call-raises-nothing.md) | A new call from a slow clock raises nothing if its stated age comes from that clock | fixed |
 | [slow-feed-call-answered-over](slow-feed-call-answered-over.md) | A new call from a feed with a slow clock is taken for one that was cancelled, and never shown | fixed |
 | [slow-feed-cannot-cancel](slow-feed-cannot-cancel.md) | An alarm can stay after a feed with a slow clock has passed on its cancellation | fixed |
 | [slow-feed-loses-call-after-restart](slow-feed-loses-call-after-restart.md) | A feed with a slow clock that restarts in an outage loses a ship's second MAYDAY | fixed |
 | [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md) | A new call with a position raises no alarm if its feed's slow clock dates it before the ship's last cancellation | fixed |
 | [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | fixed |
+| [sos-with-is-no-longer-distress](sos-with-is-no-longer-distress.md) | "SOS HULL IS BREACHED" raises only a warning | fixed |
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
+| [tak-alarm-cancelled-by-node-restart](tak-alarm-cancelled-by-node-restart.md) | Stopping a node made `cot` cancel the 911 alert of a casualty that was out of its box | fixed |
 | [tak-misses-cancellation](tak-misses-cancellation.md) | If distress ends while `cot` reconnects to TAK, the 911 alert is never cancelled | fixed |
+| [takeover-puts-call-on-wrong-ship](takeover-puts-call-on-wrong-ship.md) | While a shard changes its worker, a call goes only to a namesake on another | fixed |
+| [takeover-refuses-calls-with-429](takeover-refuses-calls-with-429.md) | During a takeover a healthy node refuses calls with 429, after which a sender need not repeat them | fixed |
+| [text-does-not-settle-distress](text-does-not-settle-distress.md) | A safety text may raise an emergency though it is no call, or only a warning though it is one | unavoidable |
 | [text-ends-stale-distress](text-ends-stale-distress.md) | A casualty's safety text ends its acknowledged, stale emergency | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
+| [undone-identify-loses-a-casualty](undone-identify-loses-a-casualty.md) | Taking back an `identify` of one casualty as another leaves one of them with no alert | fixed |
+| [undone-merge-leaves-fire-on-wrong-ship](undone-merge-leaves-fire-on-wrong-ship.md) | After a merge is undone, one ship's text of fire stays on the other | fixed |
 | [unplaced-call-vanishes](unplaced-call-vanishes.md) | A call with no position that nobody acknowledged vanished after 15 minutes, and left no record | fixed |
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
 | [upgrade-leaves-casualties-without-alerts](upgrade-leaves-casualties-without-alerts.md) | The upgrade from 0.9.0 drops a shard's casualties beyond 1,000, and no alert counts them | fixed |
@@ -288,17 +327,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [one-node-without-provider](one-node-without-provider.md) | If the first node alone cannot reach the provider, disabled people stay signed in | fixed |
 | [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | **open** |
 | [other-tabs-stay-signed-in](other-tabs-stay-signed-in.md) | Signing out leaves the person's other tabs signed in, and no page says whose name it acts under | fixed |
-| [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | **open** |
+| [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
+| [revocation-on-no-disk](revocation-on-no-disk.md) | If every disk is put back to before a revocation, the token works again | unavoidable |
+| [revoke-by-secret-logs-live-token](revoke-by-secret-logs-live-token.md) | A token that is given in place of its id is written into the audit log | fixed |
 | [revoked-token-after-crash](revoked-token-after-crash.md) | A revoked token worked again after all nodes had crashed, and could issue itself a successor | fixed |
 | [revoked-token-finishes-post](revoked-token-finishes-post.md) | A revoked token saved reports for up to 30 s, on posts that it had begun | fixed |
 | [revoked-token-saves-reports](revoked-token-saves-reports.md) | A revoked token could raise an emergency through a connection that it had opened before | fixed |
 | [revoked-token-served-from-queue](revoked-token-served-from-queue.md) | A revoked token's waiting requests still read tracks and write zones | fixed |
 | [secret-in-audit-log](secret-in-audit-log.md) | A secret under a misspelt key, or in a query, goes into the audit log | fixed |
 | [sector-held-without-right](sector-held-without-right.md) | An officer who has signed out, is disabled or has lost a sector's group still holds the sector | fixed |
-| [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | **open** |
+| [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | fixed |
 | [sign-out-ends-other-sessions](sign-out-ends-other-sessions.md) | With Keycloak, signing out also ends the person's other sessions | fixed |
 | [slow-provider-ends-sessions](slow-provider-ends-sessions.md) | A provider that is slow for a moment signs everyone out, if its refresh tokens rotate | fixed |
 | [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
@@ -311,7 +352,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
 | [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
 | [unknown-key-issues-unlimited-token](unknown-key-issues-unlimited-token.md) | A request for a token with a key that it did not know, such as `bbox`, got an unlimited token | fixed |
-| [vouch-revives-tokens](vouch-revives-tokens.md) | A vouch for old disks can revive revoked tokens and ended sessions | **open** |
+| [unmarked-sign-out-undone-by-vouch](unmarked-sign-out-undone-by-vouch.md) | A vouch for old disks can revive an ended session that has no mark, until its next review | **open** |
+| [vouch-revives-tokens](vouch-revives-tokens.md) | A vouch for old disks can revive revoked tokens and ended sessions | fixed |
+| [wider-playback-leaves-no-deed](wider-playback-leaves-no-deed.md) | After a playback whose `from` is in RFC 3339, an earlier period is read with no deed | fixed |
 | [wrong-secret-passes-unnoticed](wrong-secret-passes-unnoticed.md) | A wrong client secret passes unnoticed, while disabled people stay signed in | fixed |
 
 ## Stalls
@@ -347,7 +390,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
 | [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
 | [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
-| [handoff-of-heavy-alerts-has-no-bound](handoff-of-heavy-alerts-has-no-bound.md) | Tracks that have over 32 MiB of alerts and notes between them cannot change shard in one step | **open** |
+| [handoff-of-heavy-alerts-has-no-bound](handoff-of-heavy-alerts-has-no-bound.md) | Tracks that have over 32 MiB of alerts and notes between them cannot change shard in one step | fixed |
 | [late-backlog-adopts-wrong-clocks](late-backlog-adopts-wrong-clocks.md) | One late backlog made a cluster adopt the wrong clocks that it had been riding out | fixed |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
 | [leader-that-cannot-append](leader-that-cannot-append.md) | A node that loses only its large packets takes a shard, and holds it stopped | fixed |
@@ -359,8 +402,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
 | [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves the picture, though most nodes may be up | unavoidable |
 | [one-shape-stops-all-reads](one-shape-stops-all-reads.md) | One request with a spiky shape stops everyone's reads on a node | fixed |
-| [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | **open** |
+| [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | fixed |
 | [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
+| [pause-as-checkpoints-come-together](pause-as-checkpoints-come-together.md) | At 400,000 reports a second, nodes pause for up to half a second near their fiftieth second | **open** |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
 | [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
@@ -372,13 +416,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [resting-shard-asked-of-frozen-node](resting-shard-asked-of-frozen-node.md) | After two nodes froze, a reader could wait a second longer for a shard that has no cells | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
+| [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for seconds, reports that waited are saved and published late | **open** |
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | **open** |
-| [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | **open** |
+| [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
-| [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | **open** |
+| [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
 | [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
@@ -395,22 +440,25 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then took a close neighbour's plots | fixed |
 | [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly | fixed |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
+| [backlog-leads-named-ship-off](backlog-leads-named-ship-off.md) | After an outage of about a minute, the trails of some named ships ran up to 470 m off their own positions | fixed |
 | [bearing-joins-a-track-after-takeover](bearing-joins-a-track-after-takeover.md) | After a takeover, the track that lists a bearing or a late position took a boat's plots | fixed |
 | [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
-| [berthed-ferry-sails-on](berthed-ferry-sails-on.md) | A ferry that crosses and berths between two fixes is shown under way until the next | **open** |
-| [boarded-ship-keeps-boats-name](boarded-ship-keeps-boats-name.md) | A nameless ship sails on under the name of the boat that boarded it | **open** |
-| [boat-anchoring-near-yacht-vanishes](boat-anchoring-near-yacht-vanishes.md) | A nameless boat vanishes when it anchors near a yacht that sends AIS and gives no echo | **open** |
+| [berthed-ferry-sails-on](berthed-ferry-sails-on.md) | A ferry that crosses and berths between two fixes is shown under way until the next | fixed |
+| [boarded-ship-keeps-boats-name](boarded-ship-keeps-boats-name.md) | A nameless ship sails on under the name of the boat that boarded it | fixed |
+| [boat-anchoring-near-yacht-vanishes](boat-anchoring-near-yacht-vanishes.md) | A nameless boat vanishes when it anchors near a yacht that sends AIS and gives no echo | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
 | [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat was shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | fixed |
 | [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat was shown again if it was off its old course and another ship was near | fixed |
+| [craft-side-by-side-are-one-or-two](craft-side-by-side-are-one-or-two.md) | A craft with no echo hides a nameless one that it was never seen apart from, and a boat that is hoisted aboard can stay on the screen | **open** |
 | [crowd-known-in-part-taken-for-a-knock](crowd-known-in-part-taken-for-a-knock.md) | A sound radar was taken for knocked if its plots of a crowd's named ships were missing, and those of their neighbours were not | fixed |
+| [dark-boat-abeam-stays-unconfirmed](dark-boat-abeam-stays-unconfirmed.md) | A nameless boat is unconfirmed for as long as a ship with no echo keeps station within ten of its plots' errors | **open** |
 | [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
 | [doubles-as-a-node-returns-in-overload](doubles-as-a-node-returns-in-overload.md) | When a killed node returns to an overloaded cluster, a few ships are counted as live twice for over 10 s | fixed |
-| [drone-over-boat-takes-its-track](drone-over-boat-takes-its-track.md) | A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it | **open** |
+| [drone-over-boat-takes-its-track](drone-over-boat-takes-its-track.md) | A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
-| [drone-under-helicopter-merged](drone-under-helicopter-merged.md) | A drone that hovers 170 m below a helicopter is merged with it | **open** |
+| [drone-under-helicopter-merged](drone-under-helicopter-merged.md) | A drone that hovers 170 m below a helicopter is merged with it | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby cannot say which ships it lost | **open** |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -430,25 +478,27 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
-| [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship is shown twice if its fixes were already false, or came only by a late relay, when a radar first saw it | **open** |
+| [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship was shown twice if its fixes came only by a late relay when a radar first saw it | fixed |
+| [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
 | [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
-| [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull that every scan splits for over 10 s is shown as two ships | **open** |
-| [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that about four scans in five split is live twice | **open** |
-| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id or name can pass to a neighbour | **open** |
+| [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull under way that every scan splits was shown as two live ships | fixed |
+| [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that most scans split is live twice if it lies at rest or states no size | **open** |
+| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id, name or trail can pass to a neighbour | **open** |
+| [id-passes-to-neighbour-in-short-outage](id-passes-to-neighbour-in-short-outage.md) | A neighbour that closed in during an outage of under 30 s got a lost ship's id | fixed |
 | [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | fixed |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
 | [large-harbor-misnames-ships](large-harbor-misnames-ships.md) | In a harbor of 20,000 ships, 1.2% of names are wrong, and ids switch 20 times an hour | **open** |
-| [lifeboat-beside-casualty-has-no-track](lifeboat-beside-casualty-has-no-track.md) | A boat that radar first sees within 80 m of a casualty, such as its lifeboat, can have no track until it draws off | **open** |
-| [long-ship-live-at-antenna-and-middle](long-ship-live-at-antenna-and-middle.md) | A long ship under way can be live both at her antenna and at her middle for over 10 s | **open** |
+| [lifeboat-beside-casualty-has-no-track](lifeboat-beside-casualty-has-no-track.md) | A boat that radar first sees within 80 m of a casualty, such as its lifeboat, can have no track until it draws off | fixed |
+| [long-ship-live-at-antenna-and-middle](long-ship-live-at-antenna-and-middle.md) | A long ship under way can be live both at her antenna and at her middle for over 10 s | fixed |
 | [lost-ships-forgotten-at-second-takeover](lost-ships-forgotten-at-second-takeover.md) | After an outage, an ended boat returned if a shard nearby changed its worker again | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
-| [misaligned-radar-over-few-ships](misaligned-radar-over-few-ships.md) | A radar that is 1.5° off over a few ships can double one for up to 52 s | **open** |
+| [misaligned-radar-over-few-ships](misaligned-radar-over-few-ships.md) | A radar that is 1.5° off over a few ships on two shards can double one for up to 20 s | **open** |
 | [misaligned-radar-taken-for-a-camera](misaligned-radar-taken-for-a-camera.md) | A radar that started degrees off over a crowd could stay unaligned for a minute, and show ships twice | fixed |
 | [mmsi-change-leaves-double](mmsi-change-leaves-double.md) | A ship that changed its MMSI was live twice for a minute | fixed |
 | [moored-ship-dragged-by-shore-echoes](moored-ship-dragged-by-shore-echoes.md) | Rough echoes of the shore dragged a moored ship some hundred metres off | fixed |
@@ -466,19 +516,20 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [radar-over-a-crowd-aligned-late](radar-over-a-crowd-aligned-late.md) | A radar that started over 4° off, above a dense harbor, could take 13 s to be aligned, and show ships twice for that long | fixed |
 | [radar-sees-only-the-boats-beside-named-ships](radar-sees-only-the-boats-beside-named-ships.md) | A radar that sees no named ship, but a dark boat at the same offset from each, can be taken for biased | **open** |
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
-| [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | **open** |
+| [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | fixed |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [second-track-under-a-lone-radar](second-track-under-a-lone-radar.md) | Under faults, a ship on a shard's edge under one radar can get a second track that is never merged | **open** |
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
-| [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | **open** |
+| [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | fixed |
 | [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | **open** |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
+| [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in seventy | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
@@ -490,9 +541,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [trails-jump-after-outage](trails-jump-after-outage.md) | After an outage, a lost ship's track could be merged with a neighbour's, and its trail jumped by hundreds of metres | fixed |
 | [two-quick-looks-prove-a-flight](two-quick-looks-prove-a-flight.md) | Two quick looks at each of two objects can prove a flight between them | fixed |
 | [undo-loses-identity](undo-loses-identity.md) | A track that a supervisor had identified and then ended or merged came back from an undo without that identity | fixed |
-| [unfed-flight-stays-live](unfed-flight-stays-live.md) | A nameless aircraft under slow radars can be live twice for over 10 s | **open** |
-| [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | Under faults on a real cluster, an object is now and then live twice for over 10 s | **open** |
-| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | An upgrade in a storm can show objects twice for 12 to 49 s | **open** |
+| [unfed-flight-stays-live](unfed-flight-stays-live.md) | A nameless aircraft under slow radars can be live twice for over 10 s | fixed |
+| [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | After a deep overload, an object is now and then live twice for over 10 s | **open** |
+| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restart in a storm, a deep overload can show an object twice for over 10 s | **open** |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
 
@@ -513,7 +564,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
-| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | On nodes of two cores, `faults whole-brief` leaves 1.4 to 3.4% of timely reports unsaved, where it allows 1% | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | Beside other work on its machine, `faults whole-brief` leaves up to 16% of timely reports unsaved, where it allows 1% | **open** |
 | [expired-rows-keep-worker-overloaded](expired-rows-keep-worker-overloaded.md) | Two expired rows a second keep an idle worker strained, so it refuses another sender's new objects | fixed |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
@@ -524,15 +575,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [loaded-handover-is-late](loaded-handover-is-late.md) | Handing over a loaded worker on starved cores delays accepted reports by 3 to 4 s | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | **open** |
-| [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | **open** |
+| [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
-| [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | **open** |
+| [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
+| [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past can wait with neither an answer nor a refusal | **open** |
+| [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, a report of unknown outcome whose sender names no deadline can stay in doubt for over 3 s | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | Losing a site at the national peak refuses 21 to 36% of reports | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
 | [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, an overload delays accepted reports by 4 s | **open** |
+| [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
-| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | **open** |
+| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
 
 ## Zones and rules
 
@@ -541,6 +595,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [alarms-counted-under-a-caution](alarms-counted-under-a-caution.md) | In a storm of many rules, alarms are counted by an alert that is only a caution | fixed |
 | [alerts-only-counted-below-limits](alerts-only-counted-below-limits.md) | Occurrences get no alert though every stated limit has room | fixed |
 | [anchored-ship-called-dark](anchored-ship-called-dark.md) | Radar noise has ships at anchor called `dark` after 180 s, not 600 | fixed |
+| [briefly-heard-ship-is-not-judged](briefly-heard-ship-is-not-judged.md) | A track that is never confirmed, and ends with fewer than ten updates, raises no alert | **open** |
 | [circling-ship-never-loiters](circling-ship-never-loiters.md) | A ship that circles 350 m from one place never raises `loiter`, whose limit is 500 m | fixed |
 | [confirmed-zone-goes-unjudged](confirmed-zone-goes-unjudged.md) | After a takeover, ships cross a confirmed zone's line and raise no alert | fixed |
 | [cross-ignores-height](cross-ignores-height.md) | An airliner at 10,000 m sets off a line that ends at 100 m | fixed |
@@ -549,26 +604,33 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dark-ship-crosses-narrow-zone-uncalled](dark-ship-crosses-narrow-zone-uncalled.md) | A ship that is already dark crosses a narrow zone and raises nothing | fixed |
 | [dead-radar-alert-crowded-out](dead-radar-alert-crowded-out.md) | A dead radar's alert closes as if it had recovered, once 500 sensors with earlier names are silent | fixed |
 | [descending-aircraft-warned-late](descending-aircraft-warned-late.md) | An aircraft that descends into another gets 15 s of warning, whatever `tcpa_s` is | fixed |
-| [drag-alarm-outlasts-drag-of-sheering-ship](drag-alarm-outlasts-drag-of-sheering-ship.md) | A `drag` alarm stays active after the anchor holds again, for as long as the ship swings widely | **open** |
-| [drifting-boat-called-dragging](drifting-boat-called-dragging.md) | A boat that drifts through an anchorage at under a knot raises `drag`, though it never anchored | **open** |
+| [drag-alarm-outlasts-drag-of-sheering-ship](drag-alarm-outlasts-drag-of-sheering-ship.md) | A `drag` alarm stays active after the anchor holds again, for as long as the ship swings widely | fixed |
+| [drifting-boat-called-dragging](drifting-boat-called-dragging.md) | A boat that drifts through an anchorage at under a knot raises `drag`, though it never anchored | unavoidable |
 | [except-ignores-imo](except-ignores-imo.md) | `except` accepts an `imo:` identity and ignores it | fixed |
+| [exception-before-finalize-ends-alerts](exception-before-finalize-ends-alerts.md) | Before `finalize`, a new exception ends all its rule's alerts | fixed |
 | [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
 | [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
-| [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | **open** |
+| [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | fixed |
+| [passage-before-a-zone-was-redrawn-raises](passage-before-a-zone-was-redrawn-raises.md) | A ship that passed a place between two reports is called by a zone that was enlarged over it after it had left | **open** |
 | [passage-before-schedule-raises](passage-before-schedule-raises.md) | A ship that passed a zone before its schedule began is called for entering it | fixed |
 | [passing-boat-called-loitering](passing-boat-called-loitering.md) | A boat that passes under a noisy radar, or alters course, is called for loitering | fixed |
 | [slow-drag-alarm-goes-inactive](slow-drag-alarm-goes-inactive.md) | The alarm for a slowly dragging ship goes inactive while she drags on | fixed |
 | [slow-drag-ends-and-repeats](slow-drag-ends-and-repeats.md) | The alarm of a ship that drags at under a knot ends after a minute, and is raised again and again | fixed |
+| [slow-node-keeps-workers-without-zones](slow-node-keeps-workers-without-zones.md) | A node that cannot get a confirmed zone keeps its workers, which judge without it after two minutes | fixed |
+| [spoof-ends-without-agreement](spoof-ends-without-agreement.md) | A `spoof` alert can end though its transponder has not agreed with its echo again | fixed |
 | [swinging-ship-drags-without-alarm](swinging-ship-drags-without-alarm.md) | A ship that swings at anchor and then drags raises no alarm | fixed |
-| [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | **open** |
-| [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship that is turning | **open** |
+| [takeover-loses-way-of-ended-track](takeover-loses-way-of-ended-track.md) | If a track ends while its updates wait for the rules, and its shard then changes worker, they raise no alert | **open** |
+| [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | fixed |
+| [turn-between-reports-is-not-foreseen](turn-between-reports-is-not-foreseen.md) | `collision` cannot foresee a turn that a ship begins after its last report | unavoidable |
+| [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship in a steady turn | fixed |
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
-| [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With 10,000 zones over a whole coast, the rules may be far slower than in 0.12.0 | **open** |
+| [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
+| [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
-| [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | A worker that cannot get a confirmed zone for two minutes judges without it | **open** |
+| [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | **open** |
 
 ## Reads
 
@@ -577,6 +639,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [alert-stream-repeats-after-missing-shard](alert-stream-repeats-after-missing-shard.md) | A stream of alerts that began while a shard was missing gives some versions twice | fixed |
 | [alert-stream-skips-unmarked](alert-stream-skips-unmarked.md) | The alert stream leaves out versions beside a missing shard, and does not say so | fixed |
 | [archived-alerts-hidden-after-wipe](archived-alerts-hidden-after-wipe.md) | After a shard was wiped, its closed alerts in the archive were never read | fixed |
+| [audit-of-a-week-cannot-be-read](audit-of-a-week-cannot-be-read.md) | With an archive in S3, a minute of the audit log took 47 s to read, and six days got no answer | fixed |
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
@@ -597,27 +660,29 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
 | [console-speaks-to-programs](console-speaks-to-programs.md) | Officers got the nodes' advice to programs, and some notes and fields misled them | fixed |
 | [corrections-out-of-sight](corrections-out-of-sight.md) | New refusals and Undo buttons appeared out of sight, and the next supervisor inherited them | fixed |
-| [crowded-span-of-alerts-is-refused](crowded-span-of-alerts-is-refused.md) | The alerts of a past moment cannot be listed if over 50,000 were open then | **open** |
+| [crowded-span-of-alerts-is-refused](crowded-span-of-alerts-is-refused.md) | The alerts of a past moment cannot be listed if over 50,000 were open then | fixed |
 | [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
 | [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
 | [ended-track-leads-nowhere](ended-track-leads-nowhere.md) | An ended track's panel did not point to the ship's new track, and search did not say in words which had ended | fixed |
 | [ended-track-returns-from-old-transfer](ended-track-returns-from-old-transfer.md) | An ended track could return to views when the shard that it had left came back from an outage | fixed |
+| [expired-merge-reads-as-end](expired-merge-reads-as-end.md) | A held track whose merge has expired is given as ended, at its last kept position | **open** |
 | [export-holds-padded-area](export-holds-padded-area.md) | An export held the padded area that was loaded, and not the screen | fixed |
 | [export-misses-crossing-ship](export-misses-crossing-ship.md) | Exports and playback missed a ship that crossed the area between two reports | fixed |
-| [exports-differ-for-slow-reporters](exports-differ-for-slow-reporters.md) | Exports and incidents differ from the screen for ships that report every few minutes | **open** |
+| [exports-differ-for-slow-reporters](exports-differ-for-slow-reporters.md) | Exports and incidents differ from the screen for ships that report every few minutes | fixed |
 | [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
-| [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gives 404, and search can miss its ship | **open** |
+| [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gives 404, and search can miss its ship | fixed |
+| [holds-go-by-level-at-start](holds-go-by-level-at-start.md) | Until a restart, holds and the list of sensors went by the level that the cluster had when the node started | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
-| [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | **open** |
+| [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | fixed |
 | [incident-lacks-late-positions](incident-lacks-late-positions.md) | An incident lacked the satellite positions that arrived after its period | fixed |
 | [incident-refused-by-far-alerts](incident-refused-by-far-alerts.md) | No incident could be exported for a time at which 50,000 alerts were open anywhere | fixed |
 | [kill-breaks-audit-for-the-day](kill-breaks-audit-for-the-day.md) | A node that was killed while it archived deeds left that day's audit log unreadable | fixed |
 | [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
 | [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
-| [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | **open** |
+| [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
 | [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
@@ -625,9 +690,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
+| [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | **open** |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
-| [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | **open** |
+| [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | fixed |
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
@@ -636,6 +702,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
 | [playback-ghosts-after-gap-in-restore](playback-ghosts-after-gap-in-restore.md) | After a restore with a gap, ships that had left the screens in it were played back as live after it | fixed |
 | [playback-ghosts-in-upgraded-restored-cluster](playback-ghosts-in-upgraded-restored-cluster.md) | A cluster that 0.6.0 had restored played the backup's ships back as shown after the backup | fixed |
+| [playback-hides-closed-water](playback-hides-closed-water.md) | Playback does not mark a time in which full disks let no report be saved | fixed |
 | [playback-hides-outage](playback-hides-outage.md) | Playback across an outage drew solid doubles, and did not say that the picture was frozen | fixed |
 | [playback-lists-ship-that-left](playback-lists-ship-that-left.md) | Playback listed a ship that had left the box before the span | fixed |
 | [playback-lists-tracks-not-shown](playback-lists-tracks-not-shown.md) | Playback and the console's export listed tracks that were on no screen in the period | fixed |
@@ -647,10 +714,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [player-omits-passing-ship](player-omits-passing-ship.md) | An incident's player does not draw a ship that passes between two reports | fixed |
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
+| [restored-alerts-name-no-gap](restored-alerts-name-no-gap.md) | After a restore, lists of alerts and incidents named no gap for the alerts that were lost | fixed |
 | [restored-archive-claims-whole](restored-archive-claims-whole.md) | A restored cluster with an archive claimed to be whole for minutes that had expired before its backup | fixed |
+| [restored-audit-claims-whole](restored-audit-claims-whole.md) | A restored audit log did not say that it lacked deeds | fixed |
 | [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answered for the time between its backup and the restore as for an empty sea | fixed |
 | [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
-| [restored-playback-dates-entries-early](restored-playback-dates-entries-early.md) | After a restore, playback shows a craft in an area during a stall, before any screen did | **open** |
+| [restored-playback-dates-entries-early](restored-playback-dates-entries-early.md) | After a restore, playback shows a craft in an area during a stall, before any screen did | fixed |
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
 | [restored-search-misses-parts](restored-search-misses-parts.md) | After a restore, a ship that was live at the backup is not found by a part of its identity or id | fixed |
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
@@ -665,11 +734,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap, playback omitted silent ships from a time that it called whole | fixed |
 | [slow-clock-empties-playback](slow-clock-empties-playback.md) | One start with a slow clock emptied playback for good, as far back as the clock was wrong | fixed |
 | [slow-clock-leaves-false-gap](slow-clock-leaves-false-gap.md) | After a start with a slow clock, the archive claimed for good to lack observations that it had | fixed |
+| [stray-into-empties-incident-actions](stray-into-empties-incident-actions.md) | One correction with an unused `into` removes all logged actions from incidents | fixed |
 | [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail could have two points under 2 s apart | fixed |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
 | [trail-skips-point-at-handoff](trail-skips-point-at-handoff.md) | A trail skipped a point where its track changed shard | fixed |
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
-| [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | **open** |
+| [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | unavoidable |
 | [unmounted-archive-reads-as-empty](unmounted-archive-reads-as-empty.md) | A node that started without its archive's mount answered that the past was empty | fixed |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
@@ -681,20 +751,24 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [alert-list-opens-at-its-end](alert-list-opens-at-its-end.md) | With over 200 alerts waiting, the list opens at its last row, and jumps back there | fixed |
 | [alert-log-lacks-close-and-shelving](alert-log-lacks-close-and-shelving.md) | An alert's open log lacks a colleague's close, and shelving leaves no line | fixed |
 | [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
-| [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changes the console's buttons only after a reload | **open** |
+| [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changed the console's buttons only after a reload | fixed |
+| [closed-call-shown-as-cancelled](closed-call-shown-as-cancelled.md) | An open log said that a call was cancelled when a colleague had only closed it | fixed |
 | [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
-| [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opens in playback with no name | **open** |
+| [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opened in playback with no name | fixed |
+| [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
 | [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
-| [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End is undone, a boat's note is on the other ship, or gone | **open** |
-| [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | **open** |
+| [large-import-makes-equal-ids](large-import-makes-equal-ids.md) | Importing some thousand zones without ids gave two of them one id, and blamed the file | fixed |
+| [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
+| [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
 | [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
+| [second-distress-out-of-sight](second-distress-out-of-sight.md) | A second distress stayed out of sight while the pointer rested on a scrolled list | fixed |
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
 
@@ -706,13 +780,16 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
 | [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
+| [asterix-hides-missing-shard](asterix-hides-missing-shard.md) | `asterix` gave no sign that a shard's tracks were missing | fixed |
 | [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
 | [asterix-test-target-becomes-aircraft](asterix-test-target-becomes-aircraft.md) | A system track of a test target or a field monitor is shown as an aircraft | fixed |
 | [backlog-dated-as-new-after-reconnect](backlog-dated-as-new-after-reconnect.md) | A backlog that took seconds to drain was dated as new: AIS on a new connection, and Remote ID always | fixed |
 | [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In a busy AIS log without times whose seconds scatter, guessed times ran backwards and doubled ships | fixed |
 | [batching-drone-silences-whole-port](batching-drone-silences-whole-port.md) | One drone behind a bridge that sends in batches made a feed refuse every drone on its port as late | fixed |
+| [cleared-voyage-stays](cleared-voyage-stays.md) | A ship that cleared every field of its voyage kept its old destination | fixed |
 | [close-interrupts-consumer](close-interrupts-consumer.md) | Closing a reader interrupts its consumer, which closes any channel that it is writing | fixed |
 | [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
+| [csv-beacon-test-raises-emergency](csv-beacon-test-raises-emergency.md) | A beacon's routine test, read from a table, raised an emergency | fixed |
 | [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
 | [csv-minutes-column-ignored](csv-minutes-column-ignored.md) | A table's columns of minutes are ignored, which puts ships up to 100 km off | fixed |
 | [csv-misread-in-silence](csv-misread-in-silence.md) | Some CSV files are misplaced or misdated with no message | fixed |
@@ -721,10 +798,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [csv-thousands-lower-aircraft](csv-thousands-lower-aircraft.md) | A height of "12,500" feet is read as 12.5 | fixed |
 | [csv-time-taken-for-a-number](csv-time-taken-for-a-number.md) | A table's HHMMSS is read as a spreadsheet's day number from 03:00 to 08:00 | fixed |
 | [cut-gzip-tracks-nothing](cut-gzip-tracks-nothing.md) | A gzip file that is cut short gives nothing | fixed |
-| [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | **open** |
+| [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | fixed |
+| [drone-sent-to-plotters-as-boat](drone-sent-to-plotters-as-boat.md) | `nmea` sends a drone that states no `kind` as a craft on the water | fixed |
 | [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
-| [fast-feed-gives-up-early](fast-feed-gives-up-early.md) | A feed on a fast clock stops retrying `overload` too early | **open** |
+| [fast-clock-moves-plotters-ships](fast-clock-moves-plotters-ships.md) | `nmea` on a machine with a fast clock threw coasting ships kilometres ahead | fixed |
+| [fast-feed-gives-up-early](fast-feed-gives-up-early.md) | A feed on a fast clock stops retrying `overload` too early | fixed |
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
 | [feed-dies-on-disk-without-inodes](feed-dies-on-disk-without-inodes.md) | A feed exits at every report once its disk has no inodes left | fixed |
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
@@ -734,12 +813,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
 | [late-aid-dated-now](late-aid-dated-now.md) | A feed dates every aid to navigation now, so an old position replaces a newer one | fixed |
-| [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | **open** |
-| [late-feed-queue-has-no-bound](late-feed-queue-has-no-bound.md) | In an outage, the queue of `feed --late` grows without bound | **open** |
+| [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | fixed |
+| [late-feed-queue-has-no-bound](late-feed-queue-has-no-bound.md) | In an outage, the queue of `feed --late` grows without bound | fixed |
 | [late-position-with-edited-tag-dated-now](late-position-with-edited-tag-dated-now.md) | A position of hours ago is dated now if its tag block has a stale checksum | fixed |
-| [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | **open** |
-| [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | **open** |
+| [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | fixed |
+| [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | fixed |
+| [late-voyage-at-another-node](late-voyage-at-another-node.md) | A late message that reaches another node than the live feed's can replace a destination until the ship next repeats it | **open** |
 | [late-voyage-replaces-new](late-voyage-replaces-new.md) | A late message puts a ship's old destination, draught and ETA on its live track | fixed |
+| [late-voyage-replaces-repeated-one](late-voyage-replaces-repeated-one.md) | A late message replaced a destination that the ship had repeated since, for up to 30 minutes | fixed |
 | [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
 | [local-time-misdated-when-clocks-go-back](local-time-misdated-when-clocks-go-back.md) | With `--zone`, the hour that comes twice is dated an hour early | fixed |
 | [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
@@ -747,32 +828,40 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
 | [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
-| [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | **open** |
+| [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | fixed |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
+| [other-connections-gps-moves-radar](other-connections-gps-moves-radar.md) | A GPS on another connection from a radar's address overrode its `--site` | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
 | [plotter-given-old-position-as-new](plotter-given-old-position-as-new.md) | `nmea` sends a ship's old position as a dead-reckoned one | fixed |
 | [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
 | [radar-clock-doubles-ships](radar-clock-doubles-ships.md) | In a ship's log, a slow radar clock shows ships twice | fixed |
 | [radar-ignores-gps-with-own-tag](radar-ignores-gps-with-own-tag.md) | A radar's targets are dropped if its GPS has a source tag of its own | fixed |
+| [radar-log-begins-with-fast-clock](radar-log-begins-with-fast-clock.md) | In a log, a radar's fast clock is corrected only from the second `RMC` on | **open** |
+| [radar-log-fast-clock-uncorrected](radar-log-fast-clock-uncorrected.md) | A radar's fast clock went uncorrected in a log with rare `RMC`, or with the radar's own `GGA` | fixed |
 | [radar-unknown-bearing-read-as-real](radar-unknown-bearing-read-as-real.md) | A marine radar's bearing of 999.9 invents a target, and such a course drops a real one | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
-| [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | **open** |
+| [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
+| [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
 | [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
+| [single-feed-misses-input-while-down](single-feed-misses-input-while-down.md) | A single feed misses what its sources send while it is down, or just before it is killed | unavoidable |
 | [slow-plotter-shown-old-picture](slow-plotter-shown-old-picture.md) | A slow plotter is given a picture that is many rounds old | fixed |
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
+| [table-erases-destination](table-erases-destination.md) | A table's row with an IMO number or a draught erased the ship's destination and ETA | fixed |
+| [table-imo-ignored](table-imo-ignored.md) | A table's `IMO` column is ignored, so a watch list misses the ship | fixed |
 | [tables-misread-since-fix](tables-misread-since-fix.md) | A fix to tables moved times that were headed as UTC, and flipped some latitudes | fixed |
 | [tagged-marine-radar-never-read](tagged-marine-radar-never-read.md) | A marine radar whose sentences have tag blocks is not recognised | fixed |
 | [timed-radar-log-not-recognised](timed-radar-log-not-recognised.md) | A radar's log with times is not recognised | fixed |
 | [two-radars-of-one-host-mixed](two-radars-of-one-host-mixed.md) | Of two marine radars behind one address, one's targets are placed from the other's position | fixed |
+| [two-tcp-radars-are-one-sensor](two-tcp-radars-are-one-sensor.md) | Two marine radars on two TCP ports of one host were one sensor, and their boats stayed doubled | fixed |
 | [udp-message-split-over-datagrams](udp-message-split-over-datagrams.md) | Messages that a bridge splits over datagrams are dropped | fixed |
 | [unsent-reports-logged-as-unknown](unsent-reports-logged-as-unknown.md) | In a long outage, reports that never reached a node are reported as perhaps saved | fixed |
 
@@ -783,7 +872,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
-| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals, and five tests of open bugs pass either way | **open** |
+| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals | **open** |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -797,5 +886,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
-| [tests-narrowed-by-fixes](tests-narrowed-by-fixes.md) | Some tests of distress, logs and the archive became less strict as their bugs were fixed | **open** |
+| [sender-test-hangs-the-build](sender-test-hangs-the-build.md) | A test of the Java client could hang the whole build | fixed |
+| [slow-uploads-test-fails-cold](slow-uploads-test-fails-cold.md) | A test of slow uploads failed now and then on a busy machine | fixed |
+| [tests-narrowed-by-fixes](tests-narrowed-by-fixes.md) | Some tests of logs and the archive became less strict as their bugs were fixed | fixed |
+| [tests-pass-either-way](tests-pass-either-way.md) | Five tests of open bugs passed either way, and two tests could skip themselves | fixed |
 | [young-archive-exports-nothing](young-archive-exports-nothing.md) | An export from an archive that was two minutes old came back empty | fixed |
