@@ -446,6 +446,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [berthed-ferry-sails-on](berthed-ferry-sails-on.md) | A ferry that crosses and berths between two fixes is shown under way until the next | fixed |
 | [boarded-ship-keeps-boats-name](boarded-ship-keeps-boats-name.md) | A nameless ship sails on under the name of the boat that boarded it | fixed |
 | [boat-anchoring-near-yacht-vanishes](boat-anchoring-near-yacht-vanishes.md) | A nameless boat vanishes when it anchors near a yacht that sends AIS and gives no echo | fixed |
+| [boats-track-flies-off-with-drone](boats-track-flies-off-with-drone.md) | A boat's track passes to the echo of the drone that followed it, and stays live beside it | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
@@ -459,6 +460,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [drone-over-boat-takes-its-track](drone-over-boat-takes-its-track.md) | A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [drone-under-helicopter-merged](drone-under-helicopter-merged.md) | A drone that hovers 170 m below a helicopter is merged with it | fixed |
+| [drone-with-two-heights-live-twice](drone-with-two-heights-live-twice.md) | A drone whose two transponders differ in height by over 100 m is live twice | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby cannot say which ships it lost | **open** |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -507,6 +509,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
+| [own-echo-proven-a-second-craft](own-echo-proven-a-second-craft.md) | A drone and its own echo stay live for good once their offset has shrunk | fixed |
 | [pair-doubles-marine-radar](pair-doubles-marine-radar.md) | A redundant pair shows a marine radar's targets twice, unless the radar's clock is right | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
 | [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
