@@ -35,7 +35,18 @@ In the first run of the last row, the cores waited 54 s for their host, against 
 - A new coast's median time to a live track was 5.5, 5.8 and 3.4 s, against 4.2, 3.9 and 4.3 in 0.12.0. The aim is 5.
 - The worst 10 s had a p99 of 1.6, 1.1 and 1.6 s, against 0.6, 1.1 and 1.1.
 - The other fixes were timed only together, in the last two rows. Without zones they show no cost in CPU.
-- [Zones cost far more, or their benchmark hangs](bugs/zone-benchmark-does-not-finish.md).
+- [The zones' benchmark hung](bugs/zone-benchmark-does-not-finish.md). Mended, it took 4.7 µs an update on busy cores; 0.12.0's 2 µs were not timed beside it.
+
+## The later fixes
+
+Those of the tracker, rules, distress, history and admission were timed only together, with `faults whole-brief`, alternately and alone on the machine. The case has no zones.
+
+| build | unsaved, % | worst 10 s p99, ms | cores from second 20 | longest double, s |
+| --- | --- | --- | --- | --- |
+| cbd80dd6 | 2.44, 0, 0.15 | 835, 667, 807 | 2.41, 2.29, 2.40 | 6, 6, 6 |
+| 31657002 | 0, 0, 0 | 1,159, 815, 1,279 | 2.41, 2.36, 2.34 | 7, 7, 7 |
+
+So they cost no CPU that shows, and reports that were refused now wait.
 
 ## Leads from the tests of the fixes
 
