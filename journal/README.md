@@ -141,6 +141,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [missing-scans](missing-scans.md) | Why did a crowd refill slowly? | Ships took neighbours for their echoes | Yes |
 | [hull-likelihood](hull-likelihood.md) | Can one likelihood join a hull's ends? | Yes; a third of the doubles | Yes |
 | [cost-of-judging](cost-of-judging.md) | What does that likelihood cost? | 22% of the tracker's time at first, and now 5% | Yes |
+| [two-only-while-shown-two](two-only-while-shown-two.md) | When do two close tracks both stay live? | Only while the reports show two objects | Yes |
 | [whose-signal](whose-signal.md) | Whose is a signal of distress, and what has ended? | One decision, from identity, place and time together | Yes |
 | [rivals-by-pair](rivals-by-pair.md) | What if a spoofed identity is shared? | Rivals are judged by pair, across shards | Yes |
 | [lone-radar-on-an-edge](lone-radar-on-an-edge.md) | Why did a takeover leave a second track? | One radar never gave enough scans to merge | Yes |
