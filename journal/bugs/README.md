@@ -80,6 +80,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
+| [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | A shard's row may be lost as cells move over narrow links | **open** |
 | [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
 | [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | **open** |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
@@ -567,7 +568,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
-| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | Beside other work on its machine, `faults whole-brief` leaves up to 16% of timely reports unsaved, where it allows 1% | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | On nodes of two cores, `faults whole-brief` leaves 1.4 to 3.4% of timely reports unsaved, where it allows 1% | **open** |
 | [expired-rows-keep-worker-overloaded](expired-rows-keep-worker-overloaded.md) | Two expired rows a second keep an idle worker strained, so it refuses another sender's new objects | fixed |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
@@ -587,9 +588,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | Losing a site at the national peak refuses 21 to 36% of reports | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
 | [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, an overload delays accepted reports by 4 s | **open** |
-| [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
+| [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | **open** |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
-| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
+| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | **open** |
 
 ## Zones and rules
 

@@ -3,6 +3,8 @@
 - State: open
 - Kind: stalls
 - Found by: a review of the records
-- Test: `ShortfallsUnderLoadTest.aLogThatStandsStillForSecondsSavesNothingLate`
+- Test: none yet
 
 This is what is left of [a stall as a node returned](readers-stall-as-a-node-returns.md), which was seen once. A worker takes a stall for no overload, and so saves what piled up at any age. No fix was tried.
+
+Its test, and any fix named here, [were undone](../passing-queues.md) together, and are in e9f25a7c.

@@ -3,8 +3,6 @@
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: `ShortfallsUnderLoadTest.aSuccessorThatIsShortOfTimeForSixSecondsCatchesUp`
+- Test: none yet
 
 See [the runs](../site-loss.md).
-
-They were not repeated after [flushes were given longer](../passing-queues.md). The test shows a strain that refuses what could have waited.

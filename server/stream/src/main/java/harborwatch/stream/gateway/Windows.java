@@ -38,8 +38,6 @@ public final class Windows {
         long heldBytes;
         /** It fades only with answers, so an outage leaves it as it was. */
         double servedBytes;
-        /** Of what was lately answered, how much more was refused than served. */
-        double refusedOverServed;
 
         final SequencedSet<Pass> unanswered = new LinkedHashSet<>();
         long lastDelayMs;
@@ -47,11 +45,9 @@ public final class Windows {
         long floodedAtMs = Long.MIN_VALUE / 2;
         long usedAtMs;
 
-        void onAnswer(double bytes, double moreRefused, long nowMs) {
+        void onAnswer(double bytes, long nowMs) {
             long gapMs = Math.min(nowMs - answeredAtMs, DEADLINE_MS);
-            double kept = StrictMath.exp((double) -gapMs / MEMORY_MS);
-            servedBytes = servedBytes * kept + bytes;
-            refusedOverServed = refusedOverServed * kept + moreRefused;
+            servedBytes = servedBytes * StrictMath.exp((double) -gapMs / MEMORY_MS) + bytes;
             answeredAtMs = nowMs;
         }
     }
@@ -94,13 +90,11 @@ public final class Windows {
                 long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
                 window.unanswered.remove(this);
                 window.lastDelayMs = nowMs - givenAtMs;
-                window.onAnswer((double) inTime, (double) (bytes - 2 * servedBytes), nowMs);
-                all.onAnswer((double) inTime, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
                 window.floodedAtMs =
-                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 && window.refusedOverServed > 0
-                                ? nowMs
-                                : window.floodedAtMs;
+                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 ? nowMs : window.floodedAtMs;
+                window.onAnswer((double) inTime, nowMs);
+                all.onAnswer((double) inTime, nowMs);
                 hold(-Math.min(servedBytes, heldBytes));
             }
         }

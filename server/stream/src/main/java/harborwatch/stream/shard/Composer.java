@@ -77,8 +77,7 @@ final class Composer {
 
     private final Observations admitted = new Observations();
     private final SharedCells sharedCells;
-    private final UpkeepTime reviewTime;
-    private final UpkeepTime showingTime;
+    private final ReviewTime reviewTime;
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -109,8 +108,7 @@ final class Composer {
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         sharedCells = new SharedCells(logTime);
-        reviewTime = UpkeepTime.forReviews(context::monotonicMs);
-        showingTime = UpkeepTime.forShowing(context::monotonicMs);
+        reviewTime = new ReviewTime(context::monotonicMs);
         stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
@@ -190,8 +188,7 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
-        tracking.limitReviews(reviewTime.beginNow());
-        tracking.limitShowing(showingTime.beginWhenAsked());
+        tracking.limitReviews(reviewTime.begin());
         Step step = tracking.finishStep(logTime);
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);
@@ -304,8 +301,8 @@ final class Composer {
         }
     }
 
-    long upkeepMs() {
-        return reviewTime.spentMs() + showingTime.spentMs();
+    long reviewedMs() {
+        return reviewTime.spentMs();
     }
 
     long tracksBorn() {
