@@ -1,9 +1,12 @@
 # A held track whose merge has expired is given as ended, at its last kept position
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: a review of the code
-- Test: `ArchiveTest.aHeldTrackIsStillMergedOnceThatHasExpired`
+- Test: `ArchiveTest.aHeldTrackIsStillMergedOnceThatHasExpired`, `ArchiveTest.aMergeLongAfterAHoldIsKeptUntilItsRelease`
 
-This is what remains of [its 404](held-track-is-not-found.md). A hold keeps a track's last update only if that lies within it. The reply's
-version tells such an end from a true one. A fix needs each shard, as a pack expires, to keep the ends of the tracks that any shard holds.
+This remained of [its 404](held-track-is-not-found.md). A hold kept a track's last update only if that lay within it.
+
+As a pack expires, `HeldMerges` now looks for the tracks that are merged in it among what each earlier hold has, on every shard. Those last
+updates stay, without their points, until the hold is released. That reads the index of each held pack once for each pack that expires. A merge
+that 0.12.0 has already let expire is gone.

@@ -1,9 +1,11 @@
 # In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: a review of the code
-- Test: `PlaybackTest.soItIsInMinutesThatAreIndexedByTheirPointsAlone`
+- Test: `PlaybackTest.soItIsInMinutesThatAreIndexedByTheirPointsAlone`, `ArchiveTest.aLongLegIsFoundInAnOldPackBeforeAndAfterThatIsWrittenAnew`
 
-Those are indexed only by their points, and a playback reads 3 km around its box. A wider box finds the craft. A fix needs the archive's old
-packs written anew, since reading 50 km around every box would read a few hundred times as much.
+Those are indexed only by their points, and a playback read 3 km around its box.
+
+Blocks and packs now say whether long legs are indexed, and the others are read 55 km around the box. That costs as much as a playback of
+that whole area. So each worker writes one old pack anew with each revision, newest first. On the nodes, old minutes go with their retention.

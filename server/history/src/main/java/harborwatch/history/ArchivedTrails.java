@@ -94,8 +94,8 @@ final class ArchivedTrails {
         Stream<Read> reads;
         if (asked.identities().isEmpty()) {
             read(
-                            archive.packs(catalog, earlier, box),
-                            pack -> archive.blocksIn(pack, box).stream()
+                            packsIn(box, earlier),
+                            pack -> blocksIn(pack, box).stream()
                                     .filter(Pack.Block::hasEmergency)
                                     .toList(),
                             earlier,
@@ -103,7 +103,7 @@ final class ArchivedTrails {
                     .flatMap(read -> read.chunks.stream())
                     .filter(filed -> filed.decode().hasEmergency())
                     .forEach(filed -> followed.add(filed.track()));
-            reads = read(archive.packs(catalog, span, box), pack -> archive.blocksIn(pack, box), span, _ -> true);
+            reads = read(packsIn(box, span), pack -> blocksIn(pack, box), span, _ -> true);
         } else {
             LongSet ids = lookUp(Index.IDENTITY, keysOf(asked.identities()), new Period(earlier.from(), span.to()));
             followed.addAll(ids);
@@ -125,6 +125,14 @@ final class ArchivedTrails {
                 ShardHistory.View.endingWith(lastMinute),
                 asked.during(asked.from(), to[0]));
         return answer(scan.run(), scan.paths, LongList.of(), scan.presences, excerpt.restoredUntil());
+    }
+
+    private Stream<PackEntry> packsIn(Bbox box, Period span) {
+        return archive.hasOldIndex(catalog, span) ? archive.packs(catalog, span) : archive.packs(catalog, span, box);
+    }
+
+    private List<Pack.Block> blocksIn(Pack pack, Bbox box) {
+        return archive.blocksIn(pack, pack.isOld() ? LongLegs.reaching(box) : box);
     }
 
     private Period span(long first, long last) {

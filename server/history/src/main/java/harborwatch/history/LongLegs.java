@@ -54,6 +54,11 @@ final class LongLegs {
                 : Stream.concat(within.stream(), ahead.stream()).toList();
     }
 
+    /** Where to look for the ways through a box in an index of points alone, as releases before 0.13.0 made. */
+    static Bbox reaching(Bbox box) {
+        return box.widened(LONGEST_SILENT_M / 110_000);
+    }
+
     /** A minute with no point indexes nothing of the way, so the one before it must. */
     private static boolean mayFallSilent(Chunk chunk) {
         TrackRows last = chunk.last();

@@ -31,6 +31,10 @@ final class MinuteWriter {
     private static final long MAX_BLOCKS = 1 << 24;
     private static final byte[] EMPTY = {};
 
+    // The flags after a block's bounds. Releases before 0.13.0 take any for the first, which only makes them read more.
+    static final int HAS_EMERGENCY = 1;
+    static final int HAS_LONG_LEGS = 2;
+
     private final long minute;
     private final Function<int[], List<Chunk>> chunksOfSlots;
     private final Consumer<List<Map.Entry<byte[], byte[]>>> store;
@@ -159,7 +163,7 @@ final class MinuteWriter {
         }
         var out = new ByteWriter();
         new Bbox(lon.getMin(), lat.getMin(), lon.getMax(), lat.getMax()).write(out);
-        out.putByte(chunks.stream().anyMatch(Chunk::hasEmergency) ? 1 : 0);
+        out.putByte(HAS_LONG_LEGS | (chunks.stream().anyMatch(Chunk::hasEmergency) ? HAS_EMERGENCY : 0));
         put(Keys.of(era, Table.BOUNDS, minute, block), out.toBytes());
     }
 

@@ -287,9 +287,13 @@ final class StoredMinutes implements FinalMinutes {
     public LongList blocksIn(long minute, Bbox box, boolean onlyEmergencies) {
         int era = Keys.eraOfMinute(minute);
         var blocks = new LongArrayList();
+        Bbox reaching = LongLegs.reaching(box);
         scan(Keys.of(era, Table.BOUNDS, minute), Keys.of(era, Table.BOUNDS, minute + 1), (key, value) -> {
             var in = new ByteReader(value);
-            if (Bbox.read(in).intersects(box) && (!onlyEmergencies || in.remaining() == 0 || in.getByte() != 0)) {
+            Bbox bounds = Bbox.read(in);
+            int flags = in.remaining() == 0 ? MinuteWriter.HAS_EMERGENCY : in.getByte();
+            if (bounds.intersects((flags & MinuteWriter.HAS_LONG_LEGS) == 0 ? reaching : box)
+                    && (!onlyEmergencies || (flags & MinuteWriter.HAS_EMERGENCY) != 0)) {
                 blocks.add(Keys.field(key, 1));
             }
         });

@@ -1,11 +1,13 @@
 package harborwatch.history;
 
 import com.google.common.collect.Lists;
+import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Footprint;
 import harborwatch.history.archive.Index;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Layout;
+import harborwatch.history.archive.PackEntry;
 import harborwatch.history.archive.PackWriter;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Period;
@@ -13,11 +15,13 @@ import harborwatch.model.Bbox;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Status;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Trails in the archive: {@link FiledChunk}s by cell, then by track, and then by time. */
@@ -29,7 +33,13 @@ final class TrailLayout implements Layout {
     /** From this size on, a block ends with its cell. */
     private static final int SMALLEST_BLOCK = 32 << 10;
 
+    private final LongSet heldEnds;
+
     private record Placed(long cell, FiledChunk filed) {}
+
+    private TrailLayout(LongSet heldEnds) {
+        this.heldEnds = heldEnds;
+    }
 
     /** On the replica's thread. */
     static Inventory.Stock stockOf(StoredMinutes stored, Budget.Cut due, Timeline timeline, long firstUnstoredMinute) {
@@ -45,7 +55,7 @@ final class TrailLayout implements Layout {
                     () -> contentOf(stored, minute, generation)));
         });
         return new Inventory.Stock(
-                new TrailLayout(),
+                new TrailLayout(LongSet.of()),
                 items,
                 firstUnstoredMinute * Minute.LENGTH_MS,
                 stored.droppedBefore(timeline.logTime()));
@@ -61,6 +71,16 @@ final class TrailLayout implements Layout {
     }
 
     @Override
+    public Map<Extent, LongSet> endsHeld(Archive archive, PackEntry pack, List<Extent> holds) {
+        return new HeldMerges(archive).in(pack, holds);
+    }
+
+    @Override
+    public Layout keepingEndsOf(LongSet tracks) {
+        return new TrailLayout(tracks);
+    }
+
+    @Override
     public void write(Stream<ByteBuffer> contents, List<Extent> kept, PackWriter out) {
         List<Extent> needed = kept.stream().map(AreaScan::neededFor).toList();
         var all = new ArrayList<Placed>();
@@ -68,9 +88,11 @@ final class TrailLayout implements Layout {
                 .forEachOrdered(filed -> {
                     Chunk chunk = filed.decode();
                     if (needed.stream().anyMatch(extent -> touches(extent, filed.minute(), chunk))) {
-                        long leaf =
-                                Cells.leafAt(chunk.last().latE7(0), chunk.last().lonE7(0));
-                        all.add(new Placed(Cells.parent(leaf, CELL_LEVEL), filed));
+                        all.add(new Placed(cellOf(chunk), filed));
+                    } else if (chunk.last().status(0).isFinal() && heldEnds.contains(chunk.id())) {
+                        all.add(new Placed(
+                                cellOf(chunk),
+                                FiledChunk.of(chunk.with(List.of(), List.of()), filed.minute(), filed.generation())));
                     }
                 });
         all.sort(Comparator.comparingLong(Placed::cell).thenComparingLong(each -> each.filed.track()));
@@ -101,7 +123,11 @@ final class TrailLayout implements Layout {
         return out.view();
     }
 
-    private static boolean touches(Extent extent, long minute, Chunk chunk) {
+    private static long cellOf(Chunk chunk) {
+        return Cells.parent(Cells.leafAt(chunk.last().latE7(0), chunk.last().lonE7(0)), CELL_LEVEL);
+    }
+
+    static boolean touches(Extent extent, long minute, Chunk chunk) {
         Bbox box = extent.box();
         return extent.period().overlaps(Minute.span(minute, minute))
                 && (box.contains(chunk.last().latE7(0), chunk.last().lonE7(0))

@@ -37,7 +37,6 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.SegmentEncoder;
-import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -520,7 +519,6 @@ class ArchiveTest {
     }
 
     @Test
-    @KnownBug("expired-merge-reads-as-end")
     void aHeldTrackIsStillMergedOnceThatHasExpired() {
         use(new Twins(10, Duration.ofHours(1), Duration.ofHours(3), ROOMY));
         coast.holds = Optional.of(List.of(new Extent(Bbox.WORLD, new Period(minute(1), minute(3)))));
@@ -528,6 +526,58 @@ class ArchiveTest {
 
         for (long id = 1; id <= 4 * Twins.SHIPS; id++) {
             assertThat(statusOf(id, coast.archived)).isIn(Optional.empty(), statusOf(id, coast.whole));
+        }
+    }
+
+    @Test
+    void aMergeLongAfterAHoldIsKeptUntilItsRelease() {
+        use(new Twins(10, Duration.ofHours(1), Duration.ofHours(3), ROOMY));
+        coast.holds = Optional.of(List.of(new Extent(MIDDLE_ROW, new Period(minute(1), minute(3)))));
+        long held = 9_001;
+        long free = 9_002;
+        coast.run(2);
+        publish(0, held, 1, Status.LIVE, 39.2);
+        publish(0, free, 1, Status.LIVE, 39.4);
+        coast.run(160);
+        publish(1, held, 2, Status.MERGED, 39.4);
+        publish(1, free, 2, Status.MERGED, 39.4);
+        coast.run(240);
+        assertThat(statusOf(held, coast.archived)).contains(Status.MERGED);
+        assertThat(statusOf(free, coast.archived)).isEmpty();
+
+        coast.holds = Optional.of(List.of());
+        coast.run(3);
+        assertThat(statusOf(held, coast.archived)).isEmpty();
+    }
+
+    @Test
+    void aLongLegIsFoundInAnOldPackBeforeAndAfterThatIsWrittenAnew() {
+        for (int report = 1; report <= 2; report++) {
+            coast.run(2);
+            publish(0, 9_001, report, Status.LIVE, 41 + 0.25 * report);
+            coast.archived.shards.getFirst().updates.setVelocity(0, 0, 230);
+        }
+        coast.run(60);
+        OldManifests.indexTrailsAt(coast.store, Degrees.toE7(41.25), Degrees.toE7(23));
+
+        for (boolean isOld : new boolean[] {true, false}) {
+            assertThat(OldManifests.hasOldTrails(coast.store)).isEqualTo(isOld);
+            assertThat(new ArchiveReader(coast.store)
+                            .playback(
+                                    Bbox.ofDegrees(22.99, 41.37, 23.01, 41.38), List.of(), minute(1), minute(6), 1_000)
+                            .tracks())
+                    .hasSize(1);
+            coast.run(2);
+        }
+    }
+
+    private void publish(int shard, long track, long version, Status status, double lat) {
+        TrackRows updates = coast.archived.shards.get(shard).updates;
+        int row = updates.add(track);
+        updates.setHead(row, version, status, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN);
+        updates.setPosition(row, coast.now, Degrees.toE7(lat), Degrees.toE7(23), 5, Float.NaN);
+        if (status == Status.MERGED) {
+            updates.setMergedInto(row, 1);
         }
     }
 

@@ -13,7 +13,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -654,7 +653,6 @@ final class PlaybackTest {
     }
 
     @Test
-    @KnownBug("old-trails-miss-long-legs")
     void soItIsInMinutesThatAreIndexedByTheirPointsAlone() {
         flyAcrossInSilence();
         long minute = Minute.of(START);

@@ -6,6 +6,7 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Squares;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -134,6 +135,12 @@ public final class Archive {
                 .orElseGet(() -> packs(catalog, span));
     }
 
+    /** Whether a day of a span has an index that {@link Pack#isOld}. */
+    public boolean hasOldIndex(Catalog catalog, Period span) {
+        return daysIn(catalog, span)
+                .anyMatch(day -> day.index() != null && open(day.index()).isOld());
+    }
+
     /** Some blocks of each pack, lazily and in order. */
     public Stream<Found> blocks(Stream<PackEntry> packs, Function<Pack, List<Pack.Block>> pick) {
         return each(
@@ -172,6 +179,12 @@ public final class Archive {
                         .sorted()
                         .distinct()
                         .toArray();
+    }
+
+    /** Whatever their keys. */
+    public LongSet valuesOf(Pack pack, Index index) {
+        return LongOpenHashSet.toSet(pack.pages().get(index.ordinal()).stream()
+                .flatMapToLong(piece -> Arrays.stream(page(piece).values())));
     }
 
     public List<Pack.Block> blocksWith(Pack pack, Index index, LongSet keys) {

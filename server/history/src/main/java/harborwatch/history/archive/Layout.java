@@ -1,7 +1,9 @@
 package harborwatch.history.archive;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** How one series lies in packs. */
@@ -10,6 +12,16 @@ public interface Layout {
 
     /** Rearranges what some blocks or items hold, as far as that lies in any of some areas and periods. */
     void write(Stream<ByteBuffer> contents, List<Extent> kept, PackWriter out);
+
+    /** By hold, the tracks whose last updates it needs of a pack, though those may lie outside it. */
+    default Map<Extent, LongSet> endsHeld(Archive archive, PackEntry pack, List<Extent> holds) {
+        return Map.of();
+    }
+
+    /** One that also writes the last updates of some tracks. */
+    default Layout keepingEndsOf(LongSet tracks) {
+        return this;
+    }
 
     /** How long after its own time something can be filed. */
     default long latenessMs() {

@@ -11,8 +11,9 @@ import java.util.List;
  * The head of an object of history. That consists of pieces: blocks, then the pages of its indexes, and then this.
  *
  * @param pages by {@link Index}; a key's hash picks its page
+ * @param isOld from a release before 0.13.0, which indexed trails by their points alone
  */
-public record Pack(List<Block> blocks, List<List<Piece>> pages) {
+public record Pack(List<Block> blocks, List<List<Piece>> pages, boolean isOld) {
     private static final int VERSION = 1;
 
     /** All that it holds lies in the box and the span. */
@@ -30,6 +31,9 @@ public record Pack(List<Block> blocks, List<List<Piece>> pages) {
             out.putByte(block.hasEmergency ? 1 : 0);
         });
         Encoding.writeAll(head, pages, (ofIndex, out) -> Encoding.writeAll(out, ofIndex, Piece::writeWithoutName));
+        if (!isOld) {
+            head.putByte(0);
+        }
     }
 
     static Pack read(String object, ByteReader head) {
@@ -39,6 +43,7 @@ public record Pack(List<Block> blocks, List<List<Piece>> pages) {
                         head,
                         in -> new Block(
                                 Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
-                Encoding.readAll(head, ofIndex -> Encoding.readAll(ofIndex, in -> Piece.read(object, in))));
+                Encoding.readAll(head, ofIndex -> Encoding.readAll(ofIndex, in -> Piece.read(object, in))),
+                head.remaining() == 0);
     }
 }

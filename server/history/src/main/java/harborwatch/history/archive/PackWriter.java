@@ -60,7 +60,8 @@ public final class PackWriter {
                 prefix,
                 new Pack(
                         blocks,
-                        Arrays.stream(Index.values()).map(this::appendPages).toList())::write);
+                        Arrays.stream(Index.values()).map(this::appendPages).toList(),
+                        false)::write);
     }
 
     /** Ends the object with a piece, which it returns. The name ends in a hash of the content. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,7 @@ public final class ShardArchiver {
                 revision.clock.keptMs() >= terms.inForceAtKeptMs() ? holds.get() : Optional.empty();
         for (Stock stock : inventory.stocks()) {
             isDone &= Upload.add(revision, stock, retentionOf(stock));
-            isDone &= keepUp(new Upkeep(revision, stock.layout()), retentionOf(stock), heeded);
+            isDone &= keepUp(new Upkeep(revision, stock.layout()), retentionOf(stock), heeded.map(Upkeep::byHash));
         }
         if (heeded.isPresent() && !mayMatter(heeded, inventory).equals(mayMatter(holds.get(), inventory))) {
             return false;
@@ -111,7 +112,7 @@ public final class ShardArchiver {
                 all.stream().filter(hold -> hold.period().from() < recent).toList());
     }
 
-    private boolean keepUp(Upkeep upkeep, Duration retention, Optional<List<Extent>> holds) {
+    private boolean keepUp(Upkeep upkeep, Duration retention, Optional<Map<Long, Extent>> holds) {
         Series series = upkeep.layout().series();
         unlessDamaged(series, upkeep::narrowGaps);
         for (Day day : upkeep.revision().of(series).days()) {
@@ -124,6 +125,12 @@ public final class ShardArchiver {
             if (!days.equals(upkeep.revision().of(series).days())) {
                 return false;
             }
+        }
+        // One pack a revision, newest first, so that a year of them takes little from the picture.
+        var hasRenewed = new AtomicBoolean();
+        for (int at = days.size() - 1; at >= 0 && !hasRenewed.get(); at--) {
+            Day day = days.get(at);
+            unlessDamaged(List.of(series, day.number(), "renew"), () -> hasRenewed.set(upkeep.renew(day)));
         }
         return true;
     }

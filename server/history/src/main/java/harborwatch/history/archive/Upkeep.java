@@ -1,16 +1,24 @@
 package harborwatch.history.archive;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** What becomes of one series' packs after their upload: they are merged by the hour, indexed by the day, and expire. */
 record Upkeep(Revision revision, Layout layout) {
@@ -34,9 +42,34 @@ record Upkeep(Revision revision, Layout layout) {
                 layout.series() == Series.TRAILS ? runToMerge(day, catalog.through() / HOUR_MS) : List.of();
         if (!run.isEmpty()) {
             merge(day, run);
-        } else if (day.number() < Day.of(catalog.through())) {
+        } else if (day.number() < Day.of(catalog.through()) && oldPackOf(day).isEmpty()) {
             index(day);
         }
+    }
+
+    /** Writes one of a day's {@link Pack#isOld} packs anew, since a read of those must look far around its box. False if none is left. */
+    boolean renew(Day day) {
+        if (layout.series() != Series.TRAILS
+                || day.span().from() < revision.of(Series.TRAILS).expiredBefore()
+                || (day.index() != null && !revision.archive.open(day.index()).isOld())) {
+            return false;
+        }
+        Optional<PackEntry> old = oldPackOf(day);
+        if (old.isPresent()) {
+            merge(day, List.of(old.get()));
+        } else if (day.index() != null) {
+            revision.list(Series.TRAILS, day.number(), day, revision.archive.packsOf(day));
+        }
+        return old.isPresent();
+    }
+
+    private Optional<PackEntry> oldPackOf(Day day) {
+        long hour = revision.of(layout.series()).through() / HOUR_MS;
+        return revision.archive.packsOf(day).stream()
+                .filter(pack -> layout.series() == Series.TRAILS
+                        && hourOf(pack.span()) < hour
+                        && revision.archive.open(pack.head()).isOld())
+                .findFirst();
     }
 
     /**
@@ -70,15 +103,16 @@ record Upkeep(Revision revision, Layout layout) {
     }
 
     /** Of an expired pack, only what is held stays. */
-    void expire(Day day, Duration retention, List<Extent> allHolds) {
+    void expire(Day day, Duration retention, Map<Long, Extent> holdsByHash) {
         Series series = layout.series();
         long now = revision.clock.logTime();
         if (day.span().from() >= now - retention.toMillis() && day.span().from() <= now) {
             return;
         }
-        List<Extent> holds = near(day.span(), allHolds);
-        if (holds.isEmpty() && isOver(day.span(), day.writtenAt(), retention)) {
-            // Unread, so that a day with a damaged listing goes too.
+        List<Extent> holds = near(day.span(), holdsByHash.values());
+        if (holds.isEmpty()
+                && isOver(day.span(), day.writtenAt(), retention)
+                && !revision.archive.isSound(day.listing(), false)) {
             noteExpired(day.span());
             revision.list(series, day.number(), day, List.of());
             return;
@@ -88,7 +122,7 @@ record Upkeep(Revision revision, Layout layout) {
         for (PackEntry pack : packs) {
             if (isOver(pack.span(), pack.writtenAt(), retention)) {
                 noteExpired(pack.span());
-                remnantOf(day, pack, near(pack.span(), holds)).ifPresent(kept::add);
+                remnantOf(day, pack, near(pack.span(), holds), holdsByHash).ifPresent(kept::add);
             } else {
                 kept.add(pack);
             }
@@ -112,26 +146,52 @@ record Upkeep(Revision revision, Layout layout) {
     }
 
     /** A layout may keep a little more than is held. */
-    private List<Extent> near(Period span, List<Extent> holds) {
+    private List<Extent> near(Period span, Collection<Extent> holds) {
         var around = new Period(span.from() - HOUR_MS - layout.latenessMs(), span.to() + HOUR_MS);
         return holds.stream().filter(hold -> hold.period().overlaps(around)).toList();
     }
 
-    private Optional<PackEntry> remnantOf(Day day, PackEntry pack, List<Extent> holds) {
-        long hash = holds.stream().mapToLong(Upkeep::hashOf).sum() | 1;
-        if (holds.isEmpty() || pack.holds() == hash) {
-            return holds.isEmpty() ? Optional.empty() : Optional.of(pack);
+    /** The earlier holds for which it has the ends of tracks go among its items, so that their release is noticed. */
+    private Optional<PackEntry> remnantOf(Day day, PackEntry pack, List<Extent> near, Map<Long, Extent> holdsByHash) {
+        List<Extent> remembered = pack.items().stream()
+                .flatMap(item -> Stream.ofNullable(holdsByHash.get(item)))
+                .toList();
+        if (pack.holds() == hashOf(near, remembered)) {
+            return Optional.of(pack);
         }
-        PackWriter out = rewrite(List.of(pack), holds);
+        List<Extent> earlier = near(new Period(0, pack.span().to()), holdsByHash.values());
+        Map<Extent, LongSet> ends = earlier.isEmpty() ? Map.of() : layout.endsHeld(revision.archive, pack, earlier);
+        if (near.isEmpty() && ends.isEmpty()) {
+            return Optional.empty();
+        }
+        LongSet tracks = LongOpenHashSet.toSet(ends.values().stream().flatMapToLong(LongSet::longStream));
+        PackWriter out = new Upkeep(revision, layout.keepingEndsOf(tracks)).rewrite(List.of(pack), near);
         return out.span()
                 .map(span -> new PackEntry(
                         revision.upload(layout.series(), day.number(), out),
                         span,
                         out.rawBytes(),
                         pack.writtenAt(),
-                        pack.items(),
+                        Stream.concat(
+                                        pack.items().stream(),
+                                        ends.keySet().stream()
+                                                .map(Upkeep::hashOf)
+                                                .sorted())
+                                .distinct()
+                                .toList(),
                         true,
-                        hash));
+                        hashOf(near, Sets.union(ends.keySet(), Set.copyOf(remembered)))));
+    }
+
+    static Map<Long, Extent> byHash(List<Extent> holds) {
+        return Maps.uniqueIndex(holds.stream().distinct().iterator(), Upkeep::hashOf);
+    }
+
+    private static long hashOf(Collection<Extent> near, Collection<Extent> earlier) {
+        return Stream.concat(near.stream(), earlier.stream())
+                        .mapToLong(Upkeep::hashOf)
+                        .sum()
+                | 1;
     }
 
     private static long hashOf(Extent hold) {
