@@ -64,3 +64,9 @@ Other independent readers went through the tests that the fixes of the rules, th
 | `DistressSignalsTest`'s slow clock | Less strict: it [no longer asks for an active alert](bugs/slow-call-after-lone-cancellation-is-inactive.md). |
 | The audit's planted faults | One with too many alerts was lost, and has been replaced. |
 | `ArchiveTest`'s held track | Its retention rose from one hour to three. The product takes none under a day. |
+
+## With the fixes of names and feeds
+
+- `NameWriterTest`'s expected failure for stale names had no way for one node to reach another. `ContactTest` now has that case, with real heartbeats.
+- `NmeaRelayTest`'s other cases pass over the sentence that says that the picture is whole, which is now repeated.
+- `IncidentBundleTest`'s kept note has the id that the product gives it, and not `n`.

@@ -1,9 +1,10 @@
 # A late message that reaches another node than the live feed's can replace a destination until the ship next repeats it
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a review of the fix for late voyages
 - Test: `NameWriterTest.norDoesItAtANodeThatMissedTheRepeat`
 
-The time of a repeat is only in the memory of the node that took it, and a busy feed sends repeats some time after it hears them. The ship's next message puts it right,
-usually in six minutes. A fix needs the nodes to share those times outside the registry.
+The time of a repeat was only in the memory of the node that took it. Nodes now tell each other of repeats, and ask each other before a late
+message replaces a name (`Repeats`). It costs about 14 bytes to each node for each repeated part. What remains is
+[a restart of them all](late-voyage-after-all-restart.md).

@@ -1,11 +1,12 @@
 # A node that has just missed a change can show a name older than a confirmed one
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: a reading of the registry
-- Test: `NameWriterTest.aConfirmedNameIsShownByANodeThatHasYetToHearOfIt`
+- Test: `ContactTest.aNameIsConfirmedOnlyOnceANodeThatMissedItHasStoppedServing`
 
-`NameDirectory.find` reads the node's own copy, as [`/v1/last-known` did](last-known-is-stale.md). That follows within about a second, and
-a node that is cut off answers 503 after 1.5 s, unless it has `serve_in_minority`. It has not been seen on real processes.
-Asking the controller at each read would add up to 100 ms to it, and fail it during each election. Streams cannot ask at all.
-Confirming a name only once every node has it would let one dead node hold up each feed's names.
+A node reads its own copy, and serves for 1.5 s after it is cut off. A write waited only 300 ms for it.
+
+A post of names is now answered once each node has them, or has been silent for long enough to have stopped serving. Only posts in the first
+2.5 s after a node's loss wait. Asking the controller at each read was ruled out, since streams cannot. What remains is
+[a node that is heard but slow](names-stale-on-slow-node.md).

@@ -1,8 +1,9 @@
 # Playback lacks a craft's name of the time once it has been renamed over twenty times since
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: the audit
 - Test: `NameWriterTest.aNameIsFoundAtItsTimeAfterAHundredRenamings`
 
-Former names are in the identity's row of the registry, which has a bound. A fix needs names in history and in the archive.
+Former names were only in one short row of the registry. Before that row forgets a name, it is now copied to a page (`NamePages`), which
+playback reads too. What remains is [the bound on all pages](former-names-are-bounded.md).

@@ -33,6 +33,7 @@ public final class FakeNode implements Registry, Freshness {
     public volatile CompletableFuture<Void> commit = CompletableFuture.allOf();
 
     public volatile Confirmation confirmation = Confirmation.BY_ALL;
+    public volatile boolean hasReachedAll;
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
 
@@ -87,6 +88,7 @@ public final class FakeNode implements Registry, Freshness {
 
     @Override
     public CompletableFuture<Confirmation> reachAll() {
+        hasReachedAll = true;
         return CompletableFuture.completedFuture(confirmation);
     }
 

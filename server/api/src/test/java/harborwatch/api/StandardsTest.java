@@ -102,6 +102,7 @@ final class StandardsTest {
 
         assertThat(new NameDirectory(registry, () -> Instant.EPOCH).find(Identity.mmsi(3)))
                 .isEqualTo(new Name("mmsi:000000003", "SEA LARK", "SV9"));
+        assertThat(registry.hasReachedAll).isTrue();
     }
 
     @Test

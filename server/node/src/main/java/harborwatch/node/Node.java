@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import com.google.common.collect.Sets;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
@@ -151,6 +152,9 @@ public final class Node implements Closeable {
                 () -> gossip.lastReport(Topology.CONTROLLER)
                         .map(GroupReport::epoch)
                         .orElse(0L));
+        names.repeats()
+                .shareWith(
+                        peers, () -> Sets.filter(copy.get().topology().members().keySet(), gossip::isUp));
         data = DataPath.create(config, peers, gossip, controller, shards, names, new Editions(copy, names));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();

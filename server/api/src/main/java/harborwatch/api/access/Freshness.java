@@ -18,4 +18,9 @@ public interface Freshness {
 
     /** Completes once every other node has this one's list, or has had time to find that it is cut off. */
     CompletableFuture<Confirmation> reachAll();
+
+    /** The same for any change, without a wait for nodes that have long been silent. */
+    default CompletableFuture<?> reachServing() {
+        return reachAll();
+    }
 }

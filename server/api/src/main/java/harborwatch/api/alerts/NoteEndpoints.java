@@ -163,13 +163,17 @@ public record NoteEndpoints(
     private CompletableFuture<Note> save(Trail trail, String by, String text, int forS) {
         long nowMs = clock.millis();
         String track = TrackRows.idText(trail.track().id());
-        // So that one which is sent again takes its own place.
-        String id = Hashing.farmHashFingerprint64()
-                .hashString(String.join("\n", track, by, text), UTF_8)
-                .toString();
+        String id = idOf(track, by, text);
         var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
         return registry.update(TABLE, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
                 .thenApply(_ -> note);
+    }
+
+    /** By the track on which it was written, so that one which is sent again takes its own place. */
+    public static String idOf(String track, String by, String text) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(String.join("\n", track, by, text), UTF_8)
+                .toString();
     }
 
     /** One that has run out stays until its room is needed, so a wrong clock deletes none. */

@@ -2,6 +2,7 @@ package harborwatch.api.history;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
@@ -11,11 +12,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -60,18 +63,23 @@ final class Actions {
 
     /** In order of time. {@code notes} are those that the cluster still has of the period. */
     List<Action> among(List<Deed> deeds, List<Note> notes) {
-        List<Action> kept = notes.stream()
+        List<Note> kept = notes.stream()
                 .filter(note -> isAmong(tracks, note.track())
                         || (note.identity() != null && identities.contains(note.identity())))
-                .map(note -> Action.noteOnTrack(note.time(), note.by(), note.track(), note.text()))
                 .toList();
+        Set<String> keptIds = kept.stream().map(Note::note).collect(Collectors.toSet());
         Stream<Action> logged = deeds.stream()
                 .flatMap(this::in)
-                .filter(done -> kept.stream()
-                        .noneMatch(note -> note.by.equals(done.by)
-                                && Objects.equals(note.track, done.track)
-                                && Objects.equals(note.text, done.text)));
-        return Streams.concat(alerts.stream().flatMap(Actions::on), kept.stream(), logged)
+                .filter(done -> done.track == null
+                        || done.text == null
+                        || !keptIds.contains(NoteEndpoints.idOf(done.track, done.by, done.text)));
+        Map<String, List<PublishedAlert>> merged =
+                alerts.stream().collect(Collectors.groupingBy(alert -> Strings.nullToEmpty(alert.into())));
+        return Streams.concat(
+                        alerts.stream().flatMap(alert -> on(alert, merged.getOrDefault(alert.alert(), List.of()))),
+                        kept.stream()
+                                .map(note -> Action.noteOnTrack(note.time(), note.by(), note.track(), note.text())),
+                        logged)
                 .sorted(Comparator.comparingLong(Action::time))
                 .toList();
     }
@@ -125,10 +133,16 @@ final class Actions {
                         body.path("for_s").intValue(0)));
     }
 
-    private static Stream<Action> on(PublishedAlert alert) {
+    /** Without what it has only taken over from alerts that were merged into it. */
+    private static Stream<Action> on(PublishedAlert alert, List<PublishedAlert> merged) {
         return Streams.concat(
-                Stream.ofNullable(alert.acknowledged()).map(entry -> Action.onAlert("acknowledge", alert, entry)),
-                alert.notes().stream().map(entry -> Action.onAlert("note", alert, entry)),
+                Stream.ofNullable(alert.acknowledged())
+                        .filter(entry -> merged.stream().noneMatch(other -> entry.equals(other.acknowledged())))
+                        .map(entry -> Action.onAlert("acknowledge", alert, entry)),
+                alert.notes().stream()
+                        .filter(entry ->
+                                merged.stream().noneMatch(other -> other.notes().contains(entry)))
+                        .map(entry -> Action.onAlert("note", alert, entry)),
                 Stream.ofNullable(alert.closedBy()).map(entry -> Action.onAlert("close", alert, entry)));
     }
 

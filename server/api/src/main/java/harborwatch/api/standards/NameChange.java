@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import com.google.common.primitives.Longs;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.model.Name;
@@ -28,6 +29,12 @@ final class NameChange {
 
     final Map<String, String> puts = new HashMap<>();
 
+    /** By key, when the stored text was heard again. */
+    final Map<String, Long> repeated = new HashMap<>();
+
+    /** By key, the time of a late message that replaces its text. Another node may know of a repeat since. */
+    final Map<String, Long> replacedLate = new HashMap<>();
+
     private final Map<String, String> table;
     private final long nowMs;
     private final long nowMinute;
@@ -35,14 +42,15 @@ final class NameChange {
     /** Those that were found to need no change, or to allow none. */
     private final Set<String> unwritten = new HashSet<>();
 
-    /** By key, when the stored text was last repeated to this node. Repeats are too many to write. */
-    private final Map<String, Long> repeatedMs;
+    private final Repeats repeats;
+    private final NamePages pages;
 
     private Set<String> validHolders = Set.of();
 
     /** @param unbrokenSinceMs the table may have lost changes before this time, but none since */
-    NameChange(Map<String, String> table, Map<String, Long> repeatedMs, long nowMs, long unbrokenSinceMs) {
-        this.repeatedMs = repeatedMs;
+    NameChange(Map<String, String> table, Repeats repeats, NamePages pages, long nowMs, long unbrokenSinceMs) {
+        this.repeats = repeats;
+        this.pages = pages;
         this.unbrokenSinceMs = unbrokenSinceMs;
         this.table = table;
         this.nowMs = nowMs;
@@ -98,7 +106,9 @@ final class NameChange {
             return true;
         }
         StoredName old = stored(key);
-        if (old != null && heardMs < nowMs && heardMs < Math.max(old.heardMs(), repeatedMs.getOrDefault(key, 0L))) {
+        if (old != null
+                && heardMs < nowMs
+                && heardMs < Longs.max(old.heardMs(), repeats.timeOf(key), repeated.getOrDefault(key, 0L))) {
             unwritten.add(key);
             return true;
         }
@@ -115,14 +125,19 @@ final class NameChange {
                     unwritten.add(key);
                 }
                 if (same && isAllHeard) {
-                    repeatedMs.put(key, heardMs);
+                    repeated.put(key, heardMs);
                 }
                 return same;
             }
         }
         puts.put(key, new StoredName(heardMs, holderOf(caller), text).encode());
-        if (old != null && !old.text().equals(text) && !NameDirectory.hasNoPast(key)) {
-            keepForPlayback(key, old.text());
+        if (old != null && !old.text().equals(text)) {
+            if (heardMs < nowMs) {
+                replacedLate.putIfAbsent(key, heardMs);
+            }
+            if (!NameDirectory.hasNoPast(key)) {
+                keepForPlayback(key, old.text());
+            }
         }
         return true;
     }
@@ -132,6 +147,20 @@ final class NameChange {
         StoredName earlier = stored(pastKey);
         String all = new PastName(key.substring(0, 1), nowMs, text).after(earlier == null ? "" : earlier.text());
         puts.put(pastKey, StoredName.ofPast(nowMs, all).encode());
+        long forgottenUntil = PastName.decode(all).stream()
+                .filter(name -> name.text().isEmpty())
+                .mapToLong(PastName::until)
+                .max()
+                .orElse(0);
+        if (earlier != null
+                && forgottenUntil > 0
+                && pages.after(key.substring(1), forgottenUntil).isEmpty()) {
+            String page = NamePages.keyOf(
+                    key.substring(1), PastName.decode(earlier.text()).getLast().until());
+            if (stored(page) == null) {
+                puts.put(page, earlier.encode());
+            }
+        }
     }
 
     /**

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -52,6 +53,8 @@ public final class NameDirectory implements Names {
 
     private final Registry registry;
     private final NameWriter writer;
+    private final Repeats repeats;
+    private final NamePages pages = new NamePages();
     /** In parts that never change, so that a look-up takes no lock, and a change copies only its own part. */
     private volatile List<Long2ObjectOpenHashMap<Name>> byIdentity =
             new ArrayList<>(Collections.nCopies(1 << PART_BITS, new Long2ObjectOpenHashMap<>()));
@@ -67,7 +70,8 @@ public final class NameDirectory implements Names {
 
     public NameDirectory(Registry registry, InstantSource clock, LongSupplier controllerTerm) {
         this.registry = registry;
-        writer = new NameWriter(registry, clock, controllerTerm, this::isFull);
+        repeats = new Repeats(clock);
+        writer = new NameWriter(registry, repeats, pages, clock, controllerTerm, this::isFull);
         registry.watch(TABLE, this::catchUp);
         catchUp();
     }
@@ -84,11 +88,10 @@ public final class NameDirectory implements Names {
         if (now == null) {
             return null;
         }
-        List<PastName> past = pastOf(now);
         return new Name(
                 now.identity(),
-                textAt(time, NAME, past, now.name()),
-                textAt(time, CALLSIGN, past, now.callsign()),
+                textAt(time, NAME, now, now.name()),
+                textAt(time, CALLSIGN, now, now.callsign()),
                 now.hull(),
                 now.voyage());
     }
@@ -96,24 +99,28 @@ public final class NameDirectory implements Names {
     /** The times at which a name or callsign gave way to another. */
     public LongStream renamings(long identity) {
         return Stream.ofNullable(find(identity))
-                .flatMap(name -> pastOf(name).stream())
+                .flatMap(name -> pastAfter(0, name))
+                .flatMap(List::stream)
                 .mapToLong(PastName::until)
                 .sorted()
                 .distinct();
     }
 
-    private List<PastName> pastOf(Name name) {
-        StoredName stored = StoredName.decode(registry.table(TABLE).get(PAST + name.identity()));
-        return stored == null ? List.of() : PastName.decode(stored.text());
+    /** Rows that overlap, oldest first. */
+    private Stream<List<PastName>> pastAfter(long time, Name name) {
+        Map<String, String> table = registry.table(TABLE);
+        return Stream.concat(pages.after(name.identity(), time).stream(), Stream.of(PAST + name.identity()))
+                .flatMap(key -> Stream.ofNullable(StoredName.decode(table.get(key))))
+                .map(stored -> PastName.decode(stored.text()));
     }
 
-    private static @Nullable String textAt(long time, String part, List<PastName> past, @Nullable String now) {
-        for (PastName each : past) {
-            if (each.part().equals(part) && each.until() > time) {
-                return Strings.emptyToNull(each.text());
-            }
-        }
-        return now;
+    private @Nullable String textAt(long time, String part, Name name, @Nullable String now) {
+        return Strings.emptyToNull(pastAfter(time, name)
+                .flatMap(List::stream)
+                .filter(each -> each.part().equals(part) && each.until() > time)
+                .findFirst()
+                .map(PastName::text)
+                .orElse(now));
     }
 
     /** The identities whose name or callsign matches at least so well, the best first. It looks at every name. */
@@ -133,6 +140,10 @@ public final class NameDirectory implements Names {
     @Override
     public synchronized void watch(Consumer<LongList> listener) {
         listeners.add(listener);
+    }
+
+    public Repeats repeats() {
+        return repeats;
     }
 
     NameWriter writer() {
@@ -173,6 +184,7 @@ public final class NameDirectory implements Names {
         table.forEachChangeSince(loaded, key -> {
             bytes += bytesOf(key, table) - bytesOf(key, loaded);
             changed.add(key.substring(1));
+            pages.onChange(key, table.containsKey(key));
         });
         loaded = table;
         var copies = new Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Name>>();

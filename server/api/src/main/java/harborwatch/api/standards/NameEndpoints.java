@@ -72,7 +72,12 @@ public final class NameEndpoints implements Endpoints {
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
         var post = new NameWriter.Post(names, Routes.caller(request), valid, () -> Routes.checkAgain(request));
         Runnable release = posts.acquire(request);
-        Replies.when(request, directory.writer().put(post).whenComplete((_, _) -> release.run()), refused -> {
+        // A node that has just been cut off would else go on showing the old name.
+        var shown = directory
+                .writer()
+                .put(post)
+                .thenCompose(refused -> tokens.freshness().reachServing().thenApply(_ -> refused));
+        Replies.when(request, shown.whenComplete((_, _) -> release.run()), refused -> {
             var reasons = refused.stream()
                     .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))
                     .toList();

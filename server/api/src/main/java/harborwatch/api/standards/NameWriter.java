@@ -1,6 +1,5 @@
 package harborwatch.api.standards;
 
-import com.google.common.cache.CacheBuilder;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
 import harborwatch.control.Refusal;
@@ -31,7 +30,6 @@ import java.util.stream.Stream;
 final class NameWriter {
     private static final int NAMES_AT_ONCE = 5_000;
     private static final int ATTEMPTS = 8;
-    private static final int MOST_REPEATS = 100_000;
 
     /** What was heard of one identity, so long ago. An ETA or a destination that is left out is kept, unlike a null. */
     record Entry(Name name, long ageMs, boolean keepsEta, boolean keepsDestination) {
@@ -60,15 +58,21 @@ final class NameWriter {
     private final BooleanSupplier isFull;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final LongSupplier controllerTerm;
-    private final Map<String, Long> repeatedMs = CacheBuilder.newBuilder()
-            .maximumSize(MOST_REPEATS)
-            .<String, Long>build()
-            .asMap();
+    private final Repeats repeats;
+    private final NamePages pages;
     private boolean isWriting;
     private long term = -1;
     private long termSinceMs;
 
-    NameWriter(Registry registry, InstantSource clock, LongSupplier controllerTerm, BooleanSupplier isFull) {
+    NameWriter(
+            Registry registry,
+            Repeats repeats,
+            NamePages pages,
+            InstantSource clock,
+            LongSupplier controllerTerm,
+            BooleanSupplier isFull) {
+        this.repeats = repeats;
+        this.pages = pages;
         this.controllerTerm = controllerTerm;
         this.registry = registry;
         this.clock = clock;
@@ -144,7 +148,7 @@ final class NameWriter {
     private boolean tryToWrite(List<Waiting> batch, boolean copyIsCurrent) {
         Map<String, String> table = registry.table(NameDirectory.TABLE);
         long nowMs = clock.millis();
-        var change = new NameChange(table, repeatedMs, nowMs, unbrokenSince(nowMs));
+        var change = new NameChange(table, repeats, pages, nowMs, unbrokenSince(nowMs));
         var expected = new LinkedHashSet<Expected>();
         var answers = new ArrayList<Runnable>();
         for (Waiting one : batch) {
@@ -164,8 +168,12 @@ final class NameWriter {
         if (change.restsOnUnwrittenKeys() && !copyIsCurrent) {
             return false;
         }
+        repeats.exchange(change.replacedLate.keySet()).join();
+        if (change.replacedLate.entrySet().stream().anyMatch(late -> late.getValue() < repeats.timeOf(late.getKey()))) {
+            return false;
+        }
         if (!change.puts.isEmpty()) {
-            Set<String> forgotten = isFull.getAsBoolean() ? change.keysToForget() : Set.of();
+            Set<String> forgotten = isFull.getAsBoolean() ? change.keysToForget() : pages.surplus();
             Stream.concat(change.puts.keySet().stream(), forgotten.stream())
                     .forEach(key -> expected.add(new Expected(NameDirectory.TABLE, key, table.get(key))));
             try {
@@ -178,6 +186,8 @@ final class NameWriter {
                 throw e;
             }
         }
+        change.repeated.forEach(repeats::note);
+        var _ = repeats.exchange(change.repeated.keySet());
         answers.forEach(Runnable::run);
         return true;
     }

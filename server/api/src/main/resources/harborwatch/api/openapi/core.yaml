@@ -136,8 +136,8 @@ paths:
       description: >-
         Each track is as it was at the reply's `to`, but may have a later `version`, and a first name that was heard
         later. A track that passed through the box between two points is listed if they are at most 380 s apart.
-        `frozen` has the last 500 such times, from 0.10.0 on. An identity keeps
-        about twenty former names. A gap lasts up to 32 minutes longer here than among the observations, since a silent
+        `frozen` has the last 500 such times, from 0.10.0 on. Beyond the last twenty of each identity, the cluster keeps
+        about 150,000 former names. A gap lasts up to 32 minutes longer here than among the observations, since a silent
         track is played back from an earlier minute.
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}

@@ -3,6 +3,7 @@ package harborwatch.api.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.Deed;
 import harborwatch.history.Chunk;
@@ -23,6 +24,7 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.ZipInputStream;
@@ -87,6 +90,28 @@ class IncidentBundleTest implements IncidentBundle.Source {
         assertThat(linesOf("incident.json")).anyMatch(line -> line.contains("Cable z1"));
     }
 
+    @Test
+    void aNoteThatHasMovedToAnotherTrackIsListedOnce() {
+        log("POST /v1/tracks/7/notes", "{'text':'moved'}", 200);
+        var moved = new Note(NoteEndpoints.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9");
+
+        assertThat(new Actions(List.of(), LongSet.of(7, 8), Set.of()).among(deeds, List.of(moved)))
+                .hasSize(1);
+    }
+
+    @Test
+    void soIsOneThatAnAlertHasTakenOver() throws IOException {
+        for (int id = 1; id <= 2; id++) {
+            var alert = new AlertDraft(id, Cause.DISTRESS, Priority.WARNING, FROM, new Alert.Origin(0, 1, FROM));
+            alert.into = id - 1L;
+            alert.notes.add(new Alert.Note("Ada", FROM, "hailed"));
+            open.add(alert.toAlert());
+        }
+        assertThat(linesOf("actions.jsonl"))
+                .filteredOn(line -> line.contains("hailed"))
+                .hasSize(1);
+    }
+
     private void log(String request, String body, int status) {
         deeds.add(new Deed("", FROM + deeds.size(), "t", "Ada", "f", request, body.replace('\'', '"'), status));
     }
@@ -96,7 +121,8 @@ class IncidentBundleTest implements IncidentBundle.Source {
         return new IncidentBundle.Entered(
                 deeds.stream().filter(isWanted).toList(),
                 List.of(),
-                List.of(new Note("n", "7", null, "Ada", FROM - 1, NOW, "kept", null)),
+                List.of(new Note(
+                        NoteEndpoints.idOf("7", "Ada", "kept"), "7", null, "Ada", FROM - 1, NOW, "kept", null)),
                 zone -> Optional.of("Cable " + zone));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.model.Name;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ class LostNamesTest {
     }
 
     private static Map<String, String> posted(Map<String, String> table, int minute, String name) {
-        var change = new NameChange(table, new HashMap<>(), at(minute), at(minute));
+        var change =
+                new NameChange(table, new Repeats(InstantSource.system()), new NamePages(), at(minute), at(minute));
         var _ = change.add(new NameWriter.Post(
                 List.of(new NameWriter.Entry(new Name(SHIP, name, null), 0, true, true)),
                 FEED,

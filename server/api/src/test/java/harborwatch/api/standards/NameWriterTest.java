@@ -3,6 +3,7 @@ package harborwatch.api.standards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.http.ApiException;
@@ -15,7 +16,9 @@ import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.model.Voyage;
+import harborwatch.stream.cluster.Peers;
 import harborwatch.testing.KnownBug;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +49,8 @@ class NameWriterTest {
     private volatile CompletableFuture<Void> controllerIsFree = CompletableFuture.allOf();
     private volatile long nowMs = System.currentTimeMillis();
     private volatile long term;
+    private final Map<Integer, Peers.Responder> responders = new ConcurrentHashMap<>();
+    private int lastNode;
     private final Node one = new Node();
     private final Node other = new Node();
 
@@ -67,25 +74,43 @@ class NameWriterTest {
 
     @Test
     void aLateNameDoesNotReplaceOneThatWasRepeatedSince() {
-        assertThat(afterALateNameBetweenRepeats(one)).isEqualTo("FIRST");
+        assertThat(afterALateNameBetweenRepeats(() -> one)).isEqualTo("FIRST");
 
         one.putLate(NORTH, 35_000, named(1, "NEWER")).join();
         assertThat(committedName(1)).isEqualTo("NEWER");
     }
 
     @Test
-    @KnownBug("late-voyage-at-another-node")
     void norDoesItAtANodeThatMissedTheRepeat() {
-        assertThat(afterALateNameBetweenRepeats(other)).isEqualTo("FIRST");
+        assertThat(afterALateNameBetweenRepeats(Node::new)).isEqualTo("FIRST");
     }
 
-    private @Nullable String afterALateNameBetweenRepeats(Node takingTheLate) {
+    @Test
+    void norOnceTheNodeThatTookTheRepeatIsDown() {
+        assertThat(afterALateNameBetweenRepeats(() -> {
+                    responders.remove(one.self());
+                    return other;
+                }))
+                .isEqualTo("FIRST");
+    }
+
+    @Test
+    @KnownBug("late-voyage-after-all-restart")
+    void norAfterEveryNodeHasRestarted() {
+        assertThat(afterALateNameBetweenRepeats(() -> {
+                    responders.clear();
+                    return new Node();
+                }))
+                .isEqualTo("FIRST");
+    }
+
+    private @Nullable String afterALateNameBetweenRepeats(Supplier<Node> takingTheLate) {
         long start = nowMs;
         for (int repeat = 1; repeat <= 2; repeat++) {
             one.put(NORTH, named(1, "FIRST")).join();
             nowMs = start + repeat * 60_000L;
         }
-        takingTheLate.putLate(NORTH, 90_000, named(1, "BETWEEN")).join();
+        takingTheLate.get().putLate(NORTH, 90_000, named(1, "BETWEEN")).join();
         return committedName(1);
     }
 
@@ -128,14 +153,51 @@ class NameWriterTest {
     }
 
     @Test
-    @KnownBug("playback-forgets-old-names")
     void aNameIsFoundAtItsTimeAfterAHundredRenamings() {
         long start = nowMs;
+        IntFunction<Name> nth = n -> new Name(identity(1), "NAME " + n, "C" + n / 30);
         for (int each = 0; each < 100; each++) {
             nowMs = start + each * 60_000L;
-            one.put(NORTH, named(1, "NAME " + each)).join();
+            (each % 3 == 0 ? one : other).put(NORTH, nth.apply(each)).join();
         }
-        assertThat(one.directory.findAt(Identity.mmsi(1), start)).isEqualTo(named(1, "NAME 0"));
+        for (int each = 0; each < 100; each++) {
+            assertThat(one.directory.findAt(Identity.mmsi(1), start + each * 60_000L))
+                    .isEqualTo(nth.apply(each));
+        }
+        assertThat(one.directory.renamings(Identity.mmsi(1))).hasSize(99);
+        assertThat(one.table(NameDirectory.TABLE)).hasSizeLessThan(12);
+    }
+
+    @Test
+    void anIdentityThatIsRenamedAllDayCostsOthersNoFormerName() {
+        long start = nowMs;
+        rename(1, 50);
+        rename(2, 6 * NamePages.MOST);
+        assertThat(one.directory.findAt(Identity.mmsi(1), start))
+                .extracting(Name::name)
+                .isEqualTo(longName(0));
+        assertThat(one.table(NameDirectory.TABLE).size()).isBetween(NamePages.MOST - 200, NamePages.MOST + 10);
+    }
+
+    @Test
+    @KnownBug("former-names-are-bounded")
+    void norItself() {
+        long start = nowMs;
+        rename(2, 6 * NamePages.MOST);
+        assertThat(one.directory.findAt(Identity.mmsi(2), start))
+                .extracting(Name::name)
+                .isEqualTo(longName(0));
+    }
+
+    private void rename(int ship, int times) {
+        for (int each = 0; each < times; each++) {
+            one.put(NORTH, named(ship, longName(each))).join();
+            nowMs = Math.incrementExact(nowMs);
+        }
+    }
+
+    private static String longName(int number) {
+        return Strings.padEnd(Integer.toString(number), Name.MAX_LENGTH, 'N');
     }
 
     @Test
@@ -175,7 +237,7 @@ class NameWriterTest {
     }
 
     @Test
-    void eachEarlierMomentHasTheNameOfItsTimeOrNoneOnceThatIsForgotten() {
+    void eachEarlierMomentHasTheNameOfItsTime() {
         long start = nowMs;
         one.put(NORTH, new Name(identity(1), null, "OLD")).join();
         for (int change = 0; change < 100; change++) {
@@ -186,7 +248,7 @@ class NameWriterTest {
 
         for (int change = 0; change < 100; change++) {
             Name then = Objects.requireNonNull(one.directory.findAt(Identity.mmsi(1), start + change));
-            assertThat(then.name()).isEqualTo(change < 81 ? null : "NAME " + change);
+            assertThat(then.name()).isEqualTo("NAME " + change);
             assertThat(then.callsign()).isEqualTo(change < 95 ? "OLD" : "NEW");
         }
     }
@@ -241,14 +303,6 @@ class NameWriterTest {
         assertThat(Table.copyOf(one.table(NameDirectory.TABLE)).chars()).isLessThan(Registry.MAX_CHARS * 3L / 4);
     }
 
-    @Test
-    @KnownBug("names-stale-on-cut-off-node")
-    void aConfirmedNameIsShownByANodeThatHasYetToHearOfIt() {
-        one.put(NORTH, named(1, "FIRST")).join();
-        other.put(NORTH, named(1, "SECOND")).join();
-        assertThat(one.directory.find(Identity.mmsi(1))).isEqualTo(named(1, "SECOND"));
-    }
-
     private String committedName(int ship) {
         other.sync().join();
         return String.valueOf(Objects.requireNonNull(other.directory.find(Identity.mmsi(ship)))
@@ -263,10 +317,36 @@ class NameWriterTest {
         return Objects.requireNonNull(Identity.text(Identity.mmsi(ship), null));
     }
 
-    private final class Node implements Registry {
+    private final class Node implements Registry, Peers {
+        private final int id = ++lastNode;
         private final Map<String, Table> copy = new ConcurrentHashMap<>();
         private final List<Runnable> watchers = new ArrayList<>();
         final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs), () -> term);
+
+        Node() {
+            directory.repeats().shareWith(this, responders::keySet);
+        }
+
+        @Override
+        public int self() {
+            return id;
+        }
+
+        @Override
+        public void send(int node, String channel, ByteBuffer message) {}
+
+        @Override
+        public void listen(String channel, Listener listener) {}
+
+        @Override
+        public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+            return Objects.requireNonNull(responders.get(node)).onRequest(id, request);
+        }
+
+        @Override
+        public void respond(String channel, Responder responder) {
+            responders.put(id, responder);
+        }
 
         CompletableFuture<List<Name>> put(Grant caller, Name... names) {
             return putLate(caller, 0, names);

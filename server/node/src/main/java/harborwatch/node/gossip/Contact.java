@@ -7,8 +7,10 @@ import harborwatch.api.access.Confirmation;
 import harborwatch.api.access.Freshness;
 import harborwatch.control.state.StateCopy;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
@@ -33,6 +35,7 @@ public final class Contact implements Freshness {
     private final boolean servesInMinority;
     private final LongSupplier monotonicMs;
     private final LongFunction<Executor> afterMs;
+    private final Map<Integer, Long> lastUpAtMs = new ConcurrentHashMap<>();
     private volatile long reviewedAtMs;
     private volatile long caughtUpAtMs;
     private volatile long absences = 1;
@@ -79,6 +82,9 @@ public final class Contact implements Freshness {
         if (!cutOff && !inTouch) {
             log.warn("cut-off");
         }
+        copy.get().topology().members().keySet().stream()
+                .filter(gossip::isUp)
+                .forEach(node -> lastUpAtMs.put(node, nowMs));
         cutOff = !inTouch;
         withoutController = !withController;
         reviewedAtMs = nowMs;
@@ -134,6 +140,28 @@ public final class Contact implements Freshness {
                                 () -> confirmation(silent, version), afterMs.apply(DOWN_AFTER_MS + CATCH_UP_MS)));
     }
 
+    @Override
+    public CompletableFuture<?> reachServing() {
+        long version = copy.get().version();
+        return copy.spread().thenCompose(silent -> outlast(silent, version, DOWN_AFTER_MS + CATCH_UP_MS));
+    }
+
+    /** Completes once each of some nodes has a version, or must know that it is cut off. */
+    private CompletableFuture<Void> outlast(List<Integer> nodes, long version, long atMostMs) {
+        long sinceMs = monotonicMs.getAsLong() - CATCH_UP_MS;
+        boolean mayServeOlder = nodes.stream()
+                .anyMatch(node -> lacks(node, version) && lastUpAtMs.getOrDefault(node, sinceMs) > sinceMs);
+        return !mayServeOlder || atMostMs <= 0
+                ? CompletableFuture.allOf()
+                : CompletableFuture.allOf()
+                        .thenComposeAsync(
+                                _ -> outlast(nodes, version, atMostMs - BEAT_EVERY_MS), afterMs.apply(BEAT_EVERY_MS));
+    }
+
+    private boolean lacks(int node, long version) {
+        return gossip.current(node).map(Heartbeat::stateVersion).orElse(-1L) < version;
+    }
+
     /** Whether no revocation can have passed this node by. Else a change that it asks for may be a revoked token's. */
     public boolean mayAskForChanges() {
         return hearsController() && isCurrent();
@@ -154,10 +182,8 @@ public final class Contact implements Freshness {
      * serve in a minority, or count the members by an older list. But no log can move without its majority.
      */
     private Confirmation confirmation(List<Integer> silent, long version) {
-        List<Integer> unconfirmed = silent.stream()
-                .filter(node ->
-                        gossip.current(node).map(Heartbeat::stateVersion).orElse(-1L) < version)
-                .toList();
+        List<Integer> unconfirmed =
+                silent.stream().filter(node -> lacks(node, version)).toList();
         var part = new Part(copy.get().topology(), unconfirmed::contains);
         return new Confirmation(
                 unconfirmed, part.holdsSomeLog() || unconfirmed.stream().anyMatch(gossip::isUp));

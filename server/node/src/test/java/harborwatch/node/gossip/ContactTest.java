@@ -17,6 +17,7 @@ import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -84,6 +85,32 @@ final class ContactTest {
         pass(600);
         assertThat(node(3).copy.get().version()).isEqualTo(1);
         assertThat(node(3).contact.whyNotReady()).isEmpty();
+    }
+
+    @Test
+    void aNameIsConfirmedOnlyOnceANodeThatMissedItHasStoppedServing() {
+        start(3);
+        cutOff(Set.of(3));
+        awaitNaming();
+        assertThat(node(3).contact.isCutOff()).isTrue();
+        assertThat(node(1).contact.reachServing()).as("the next name").isDone();
+    }
+
+    @Test
+    @KnownBug("names-stale-on-slow-node")
+    void soItIsIfThatNodeIsHeardButCannotFetch() {
+        start(3);
+        nodes.forEach(node ->
+                node.peers.respond("state", (_, _) -> CompletableFuture.failedFuture(new IOException("too slow"))));
+        awaitNaming();
+        assertThat(node(3)).matches(slow -> slow.copy.get().version() == 1 || !slow.contact.isCurrent());
+    }
+
+    private void awaitNaming() {
+        node(1).copy.apply(new Entry(0, new Change.TableEdit("names", Map.of("n", "ARGO"), Set.of())));
+        for (var named = node(1).contact.reachServing(); !named.isDone(); ) {
+            pass(Gossip.BEAT_EVERY_MS);
+        }
     }
 
     @Test
