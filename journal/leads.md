@@ -28,7 +28,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - After a vouch for old disks, a `track` filter gave 40 rows where a judge expected none, and playback listed 9 tracks outside their box.
 - A call from a ship that was merged away can leave two tracks with its MMSI.
 - `token restore` revived a token that had been revoked under 0.6.0, and restored tracks lack `identity_corrected`. Each was seen once.
-- A MAVLink stream that is joined in mid-frame gave nothing in its first 720 bytes.
 
 ## From reading, and not yet tried
 
@@ -38,7 +37,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
-- A radar's site and its plots are not joined if they come on two UDP sources.
 
 ## From the tests of 0.13.0's fixes
 
@@ -48,9 +46,8 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A named hull that gives two echoes and then loses one may stay live twice.
 - An `identify`, a note or a zone that lies in a paused node may undo a later one.
 - In recorded runs with faults, two trails had gaps, playback differed five times, and a small sender was refused 24 times. `cot` once fell silent.
-- Two of six later namesakes never got a call that was made in a mixed cluster. A restarted `nmea` may never end its `PICTURE INCOMPLETE`.
+- Two of six later namesakes never got a call that was made in a mixed cluster.
 - A beacon and a camera's nameless `man_overboard` at one spot give two tracks and two alerts.
 - Playbacks of 600 aircraft took 9.7 s against 4.6 s before long legs were indexed, in one run.
 - Before `finalize`, a moving casualty gets two nearly equal holds, and a blank AIS message 5 may make a node of 0.12.0 refuse a whole batch of names.
-- A merge, its undoing and a second merge list one note twice in an incident.
 - With no `err_m`, the plots of a boat at rest 333 m from a named ship with no echo are first merged into that ship, which is later unconfirmed. A test of the console tripped on that, and now states errors; nobody else has read that change.

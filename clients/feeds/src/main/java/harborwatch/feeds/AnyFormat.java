@@ -35,6 +35,10 @@ public final class AnyFormat {
             int read = length < HEAD_BYTES ? in.read(head, length, HEAD_BYTES - length) : -1;
             length += Math.max(0, read);
             format = Format.detect(head, length);
+            // Its checksums leave no doubt, and a drone on a thin link needs many seconds for more.
+            if (format == null && length < SEARCH_FROM_BYTES && Format.search(head, length) == Format.MAVLINK) {
+                format = Format.MAVLINK;
+            }
             if (format == null && (read < 0 || length >= Math.max(SEARCH_FROM_BYTES, 2 * searched))) {
                 format = Format.search(head, length);
                 searched = length;

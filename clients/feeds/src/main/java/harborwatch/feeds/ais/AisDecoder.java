@@ -91,6 +91,7 @@ public final class AisDecoder extends LineDecoder {
     public void finish() {
         fragments.finish();
         messages.finish();
+        radars.finish();
     }
 
     private static int sentenceStart(byte[] bytes, int from, int to) {

@@ -9,6 +9,7 @@ import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -30,8 +31,9 @@ final class MarineRadars {
             Skip.needsOption("no RMC, GGA or GLL says where the radar is, or they disagree; give --site LAT,LON");
 
     private final Decoding out;
-    private final Supplier<String> place;
+    private final Supplier<String> line;
     private final Fields fields = new Fields();
+    private final LogOpening opening = new LogOpening(this::takeTime);
     private final Platforms platforms;
 
     /** Those whose fixes came by this connection or socket. No other outranks a site that was given. */
@@ -50,68 +52,96 @@ final class MarineRadars {
 
     MarineRadars(Decoding out, Supplier<String> place) {
         this.out = out;
-        this.place = place;
+        line = place;
         platforms = out.shared().get(Platforms.class, Platforms::new);
     }
 
     /** Takes the body of any sentence, with the source and the time that its envelope may give. */
     void read(byte[] bytes, int from, int to, String source, long loggedMs) {
+        if (opening.isOver() || loggedMs != NO_TIME || out.arrivalMs() != NO_TIME) {
+            opening.end();
+            take(bytes, from, to, source, loggedMs, line);
+            return;
+        }
         fields.split(bytes, from, to, ',');
-        onStatedTime(out.arrivalMs() == NO_TIME ? loggedMs : out.arrivalMs());
-        String address = fields.text(0);
-        int typeAt = Math.min(3, address.length());
-        var talker = new Talker(out.input(), out.link(), source, address.substring(1, typeAt));
+        if (type().equals("TTM") || type().equals("TLL")) {
+            opening.noteTarget(ofDayMs());
+        } else if (isValidFix() && !talkerId().equals("RA")) {
+            opening.noteTime(ofDayMs());
+        }
+        byte[] copy = Arrays.copyOfRange(bytes, from, to);
+        String place = line.get();
+        opening.hold(() -> take(copy, 0, copy.length, source, NO_TIME, () -> place));
+    }
+
+    void onStatedTime(long timeMs) {
+        if (timeMs != NO_TIME) {
+            opening.noteDate(timeMs);
+            opening.hold(() -> takeTime(timeMs));
+        }
+    }
+
+    void finish() {
+        opening.end();
+    }
+
+    private void take(byte[] bytes, int from, int to, String source, long loggedMs, Supplier<String> place) {
+        fields.split(bytes, from, to, ',');
+        takeTime(out.arrivalMs() == NO_TIME ? loggedMs : out.arrivalMs());
+        var talker = new Talker(out.input(), out.link(), source, talkerId());
         Skip skip;
         synchronized (platforms) {
-            skip = onSentence(talker, address.substring(typeAt), loggedMs);
+            skip = onSentence(talker, loggedMs, place);
         }
         if (skip != null) {
             out.skip(skip, place);
         }
     }
 
-    private @Nullable Skip onSentence(Talker talker, String type, long loggedMs) {
-        return switch (type) {
-            case "TTM" -> onTarget(talker, 11, 12, 14, loggedMs);
-            case "TLL" -> onTarget(talker, 6, 8, 7, loggedMs);
-            case "RMC" ->
-                onFix(
-                        talker,
-                        3,
-                        1,
-                        fields.text(2).equals("A") && !fields.text(12).equals("S"),
-                        loggedMs);
-            case "GGA" -> onFix(talker, 2, 1, fields.number(6) > 0 && fields.number(6) != GGA_SIMULATED, loggedMs);
-            case "GLL" ->
-                onFix(
-                        talker,
-                        1,
-                        5,
-                        !fields.text(6).equals("V") && !fields.text(7).equals("S"),
-                        loggedMs);
+    private String talkerId() {
+        return fields.text(0).substring(1, Math.min(3, fields.text(0).length()));
+    }
+
+    private String type() {
+        return fields.text(0).substring(Math.min(3, fields.text(0).length()));
+    }
+
+    private boolean isValidFix() {
+        return switch (type()) {
+            case "RMC" -> fields.text(2).equals("A") && !fields.text(12).equals("S");
+            case "GGA" -> fields.number(6) > 0 && fields.number(6) != GGA_SIMULATED;
+            case "GLL" -> !fields.text(6).equals("V") && !fields.text(7).equals("S");
+            default -> false;
+        };
+    }
+
+    private @Nullable Skip onSentence(Talker talker, long loggedMs, Supplier<String> place) {
+        return switch (type()) {
+            case "TTM" -> onTarget(talker, 11, 12, loggedMs, place);
+            case "TLL" -> onTarget(talker, 6, 8, loggedMs, place);
+            case "RMC" -> onFix(talker, 3, loggedMs);
+            case "GGA" -> onFix(talker, 2, loggedMs);
+            case "GLL" -> onFix(talker, 1, loggedMs);
             case "HDT", "THS", "OSD" -> onHeading(talker);
             default -> AisDecoder.OTHER_SENTENCE;
         };
     }
 
-    void onStatedTime(long timeMs) {
+    private void takeTime(long timeMs) {
         if (timeMs != NO_TIME && timeMs != statedMs) {
-            statedEveryMs = statedMs == NO_TIME ? Units.DAY : Math.abs(timeMs - statedMs);
+            statedEveryMs = statedMs == NO_TIME ? opening.periodMs() : Math.abs(timeMs - statedMs);
             statedMs = timeMs;
             nowMs = timeMs;
         }
     }
 
-    private Skip onFix(Talker talker, int latAt, int timeAt, boolean isValid, long loggedMs) {
-        if (isValid
-                && loggedMs == NO_TIME
-                && out.arrivalMs() == NO_TIME
-                && nowMs != NO_TIME
-                && ofDayMs(timeAt) != NO_TIME) {
+    private Skip onFix(Talker talker, int latAt, long loggedMs) {
+        boolean isValid = isValidFix();
+        if (isValid && loggedMs == NO_TIME && out.arrivalMs() == NO_TIME && nowMs != NO_TIME && ofDayMs() != NO_TIME) {
             if (talker.id().equals("RA")) {
-                nowMs = clockOfRadarsFixes.dateInLog(ofDayMs(timeAt), statedMs, statedEveryMs);
+                nowMs = clockOfRadarsFixes.dateInLog(ofDayMs(), statedMs, statedEveryMs);
             } else {
-                onStatedTime(Units.nearest(nowMs, ofDayMs(timeAt), Units.DAY));
+                takeTime(Units.nearest(nowMs, ofDayMs(), Units.DAY));
             }
         }
         Site stated = position(latAt);
@@ -126,7 +156,7 @@ final class MarineRadars {
         return AisDecoder.OTHER_SENTENCE;
     }
 
-    private @Nullable Skip onTarget(Talker talker, int labelAt, int statusAt, int timeAt, long loggedMs) {
+    private @Nullable Skip onTarget(Talker talker, int labelAt, int statusAt, long loggedMs, Supplier<String> place) {
         if (fields.text(labelAt).endsWith(RadarTargets.OWN_MARK)) {
             return Skip.OUR_OWN;
         }
@@ -138,12 +168,12 @@ final class MarineRadars {
         if (!(fields.number(1) >= 0 && fields.number(1) <= MOST_NUMBER)) {
             return MALFORMED;
         }
-        long ofDayMs = ofDayMs(timeAt);
+        long ofDayMs = ofDayMs();
         if (nowMs == NO_TIME && ofDayMs == NO_TIME) {
             return UNDATED;
         }
         if (nowMs == NO_TIME) {
-            onStatedTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
+            takeTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
         }
         RadarTargets radar = platforms.radarOf(talker, out, nowMs);
         long timeMs = NO_TIME;
@@ -153,11 +183,12 @@ final class MarineRadars {
             nowMs = ofDayMs == NO_TIME ? nowMs : radar.clock.dateInLog(ofDayMs, statedMs, statedEveryMs);
             timeMs = nowMs;
         }
-        return locate(talker, radar, ofDayMs, timeMs);
+        return locate(talker, radar, ofDayMs, timeMs, place);
     }
 
     /** {@code timeMs} is {@link Decoding#NO_TIME} if its arrival must date it. */
-    private @Nullable Skip locate(Talker talker, RadarTargets radar, long ofDayMs, long timeMs) {
+    private @Nullable Skip locate(
+            Talker talker, RadarTargets radar, long ofDayMs, long timeMs, Supplier<String> place) {
         boolean isPolar = fields.text(0).endsWith("TTM");
         Site site = siteOf(talker);
         Site at = position(2);
@@ -206,8 +237,14 @@ final class MarineRadars {
         return fix == null ? given : fix;
     }
 
-    private long ofDayMs(int field) {
-        double stated = fields.number(field);
+    private long ofDayMs() {
+        double stated = fields.number(
+                switch (type()) {
+                    case "TTM" -> 14;
+                    case "TLL" -> 7;
+                    case "GLL" -> 5;
+                    default -> 1;
+                });
         return stated >= 0 && stated < 240_000
                 ? (long) stated / 10_000 * Units.HOUR
                         + (long) stated / 100 % 100 * Units.MINUTE

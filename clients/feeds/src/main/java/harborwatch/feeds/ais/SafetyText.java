@@ -51,8 +51,12 @@ record SafetyText(@Nullable Emergency signal, boolean needsJudging) {
                     + "|ONGOING|ON (CH|VHF)\\w*|WORKING|TRAFFIC|SITUATION|CALLS|SIGNALS?|PROCEDURES?|TRAINING|RELAY\\w*|OVER$|ENDED|RRR"
                     + "|((CALL|ALERT|MESSAGE) )?(\\w*HEARD|SEEN|SIGHTED|RECEIVED|REPORTED|COPIED|ACK\\w*|UNDERSTOOD|FROM|IS|WAS))\\b)";
 
+    /** Trade and upkeep of the equipment that has the signal in its name. */
+    private static final String GEAR =
+            " (LIGHT|LAMP|FLAG|BUTTON|BEACON|FLARE|KIT)S? (FOR (SALE|HIRE|RENT)|(IN|OUT OF) STOCK|FITTED|INSTALLED|SERVICED|REPAIRED|REPLACED)$";
+
     /** "SOS" and "MAY DAY" have other meanings. As signals they are followed by only a name, or somewhere a position, its trouble or its speaker. */
-    private static final String MESSAGE = "(( \\w+){0,3}$| (.* )?(" + TROUBLE + "|" + PLEA
+    private static final String MESSAGE = "(?!" + GEAR + ")(( \\w+){0,3}$| (.* )?(" + TROUBLE + "|" + PLEA
             + "|_|WE|I|OUR|MY|ME|US|THIS IS|ANY(ONE|BODY)|POB|\\d+( \\d+)* ?[NS]\\w*)\\b)";
 
     /** All that may follow a bare casualty. "SINKING BARGE" and "MAN OVERBOARD REPORTED" are somebody else's. */

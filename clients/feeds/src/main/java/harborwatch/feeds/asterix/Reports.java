@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -24,6 +25,10 @@ final class Reports {
 
     private record Held(Source source, byte[] bytes, long timeMs, String place) {}
 
+    /** By sensor, the source that last announced a site on any of a feed's sockets. */
+    private record Announcers(Map<String, Source> bySensor) {}
+
+    private final Map<String, Source> announcers;
     private final Decoding out;
     private final Supplier<String> place;
     private final DayClock clock;
@@ -35,6 +40,9 @@ final class Reports {
     Reports(Decoding out, Supplier<String> place) {
         this.out = out;
         this.place = place;
+        announcers = out.shared()
+                .get(Announcers.class, () -> new Announcers(Collections.synchronizedMap(new Recent<>(1024))))
+                .bySensor;
         this.clock = new DayClock(out);
         this.targets = new Targets(out);
     }
@@ -107,6 +115,7 @@ final class Reports {
             boolean wasUnknown = radar.frame() == null;
             double lat = record.signed(120, 2, 3) * Targets.DEGREES_24;
             radar.announce(new Site(lat, record.signed(120, 5, 3) * Targets.DEGREES_24, record.signed(120, 0, 2)));
+            announcers.put(radar.sensor.name(), radar);
             if (wasUnknown && radar.frame() != null) {
                 held.stream().filter(plot -> plot.source.equals(radar)).forEach(this::release);
                 held.removeIf(plot -> plot.source.equals(radar));
@@ -116,6 +125,7 @@ final class Reports {
     }
 
     private void onPlot(DataRecord record, Source radar, long timeMs) {
+        radar.hasPlots = true;
         if (radar.frame() == null) {
             var plot = new Held(radar, record.copyOfBytes(), timeMs, place.get());
             held.add(plot);
@@ -123,13 +133,17 @@ final class Reports {
         } else {
             targets.plot(record, radar, timeMs, place);
         }
-        while (!held.isEmpty() && (heldBytes > MAX_HELD_BYTES || timeMs - held.element().timeMs > MAX_HOLD_MS)) {
+        while (!held.isEmpty()
+                && (held.element().source.frame() != null
+                        || heldBytes > MAX_HELD_BYTES
+                        || timeMs - held.element().timeMs > MAX_HOLD_MS)) {
             release(held.remove());
         }
     }
 
     private void release(Held plot) {
         heldBytes -= plot.bytes.length;
+        plot.source.borrowSite(announcers.get(plot.source.sensor.name()));
         var record = new DataRecord();
         record.locate(Category.CAT048, plot.bytes, 0, plot.bytes.length);
         targets.plot(record, plot.source, plot.timeMs, plot::place);

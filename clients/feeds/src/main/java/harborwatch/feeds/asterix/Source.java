@@ -18,10 +18,12 @@ final class Source {
     final Antenna antenna = new Antenna();
     final Skip siteUnknown;
     final TargetNumbers numbers = new TargetNumbers();
+    volatile boolean hasPlots;
 
     private final boolean siteIsGiven;
     private final long[] recentPlots = new long[REMEMBERED_PLOTS];
-    private @Nullable SiteFrame frame;
+    private volatile @Nullable SiteFrame frame;
+    private @Nullable Source lender;
 
     Source(Decoding context, String family, int code) {
         String name = (code >> 8) + "/" + (code & 0xff);
@@ -39,7 +41,12 @@ final class Source {
 
     @Nullable
     SiteFrame frame() {
-        return frame;
+        return frame != null || lender == null || lender.hasPlots ? frame : lender.frame;
+    }
+
+    /** A radar may send its site to another socket than its plots. A namesake with plots of its own is another radar. */
+    void borrowSite(@Nullable Source namesake) {
+        lender = namesake;
     }
 
     /** Takes the site that the radar sends, unless the user gave one for this very radar. */

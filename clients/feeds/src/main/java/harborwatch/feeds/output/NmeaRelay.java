@@ -58,13 +58,15 @@ public final class NmeaRelay implements Rounds.Format {
     public List<byte[]> round(List<Track> tracks, List<Integer> staleShards, long nowMs) {
         List<Track> afloat = tracks.stream().filter(track -> !flies(track)).toList();
         Map<Integer, List<Track>> bearers = afloat.stream().collect(Collectors.groupingBy(NmeaRelay::mmsiOf));
-        if (Math.abs(nowMs - namesAtMs) >= NAMES_EVERY_MS) {
+        boolean repeatsAll = Math.abs(nowMs - namesAtMs) >= NAMES_EVERY_MS;
+        if (repeatsAll) {
             namesAtMs = nowMs;
             named = Set.of();
         }
         numbers.beginRound(nowMs);
         var round = new ArrayList<String>();
-        if (isIncomplete || !staleShards.isEmpty()) {
+        // A plotter may have missed the end of the alarm, or have it from before a restart.
+        if (repeatsAll || isIncomplete || !staleShards.isEmpty()) {
             isIncomplete = !staleShards.isEmpty();
             round.add(TrackSentences.incompletePicture(isIncomplete, nowMs));
         }

@@ -16,7 +16,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -574,9 +573,15 @@ final class AisSignalsTest {
     }
 
     @Test
-    @KnownBug("short-text-after-sos-raises-distress")
+    void anSosBeforeWhatMayBeANameIsACall() {
+        assertThat(SafetyText.read("SOS MARINE SUPPLIES").signal()).isEqualTo(Emergency.DISTRESS);
+    }
+
+    @Test
     void aTextThatOnlyOpensLikeACallIsNone() {
-        assertThat(SafetyText.read("SOS LIGHT FOR SALE")).isEqualTo(new SafetyText(null, true));
+        assertThat(List.of("SOS LIGHT FOR SALE", "SOS BUTTON REPLACED"))
+                .map(SafetyText::read)
+                .containsOnly(new SafetyText(null, true));
     }
 
     @Test

@@ -11,7 +11,6 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Shared;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
-import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -232,7 +231,14 @@ final class RadarTargetsTest {
     }
 
     @Test
-    @KnownBug("radar-log-begins-with-fast-clock")
+    void aTargetBeforeALogsFirstFixHasItsDate() {
+        String fix = "GPRMC,%s,A,3900.000,N,02300.000,E,0,0,140324,,,A";
+        Heard heard = in(target("115959", 0), fix.formatted("120000"), fix.formatted("120002"));
+
+        assertThat(heard.times()).containsExactly(Heard.NOON - 86_401_000);
+    }
+
+    @Test
     void aFastClockIsCorrectedBeforeALogsSecondFix() {
         Heard heard = in(FIX, target("120500", 0), FIX.replace("120000", "120030"), target("120530", 1));
 

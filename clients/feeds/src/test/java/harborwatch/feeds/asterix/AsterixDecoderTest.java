@@ -4,21 +4,29 @@ import static harborwatch.feeds.Heard.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import harborwatch.feeds.AnyFormat;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.asterix.RadarBlocks.Block;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Shared;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class AsterixDecoderTest {
     private static final Site SITE = new Site(43.5, 16.4, 780);
@@ -27,6 +35,26 @@ final class AsterixDecoderTest {
 
     private final RadarBlocks radar = new RadarBlocks(25 << 8 | 12, SITE);
     private final byte[] north = radar.northMarker(NOON, PERIOD_MS);
+
+    @ParameterizedTest
+    @CsvSource({"false,6", "true,0"})
+    void aSiteOnAnotherSocketServesUnlessThatHasPlotsToo(boolean hasPlots, int placed) throws IOException {
+        var shared = new Shared();
+        var heard = new Heard();
+        byte[] plots = Heard.join(IntStream.range(0, 6)
+                .mapToObj(turn -> radar.plot(NOON + turn * PERIOD_MS, 43.5, 16.5, 0, 0))
+                .toArray(byte[][]::new));
+        for (Heard socket : List.of(new Heard(), heard)) {
+            byte[] bytes = socket.equals(heard) ? plots : hasPlots ? Heard.join(north, plots) : north;
+            AnyFormat.decode(
+                    new ByteArrayInputStream(bytes),
+                    null,
+                    new Decoding(DecodeOptions.NONE, LocalDate.of(2024, 3, 15), shared, "udp", socket),
+                    _ -> {});
+        }
+
+        assertThat(heard.times()).hasSize(placed);
+    }
 
     @Test
     void placesAPlotFromTheSiteThatTheRadarSends() {

@@ -5,6 +5,7 @@ import static harborwatch.feeds.Heard.join;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.feeds.AnyFormat;
 import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.decode.DecodeOptions;
@@ -12,7 +13,9 @@ import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Emergency;
 import harborwatch.model.Outline;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.SequenceInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -51,6 +54,22 @@ final class MavlinkTest {
         Heard stream = Heard.in(new byte[] {7, (byte) 0xfe, 99}, clock, UNREAD, position(1, 1, 39.5));
 
         assertThat(stream.times()).containsExactly(NOON + 1_000);
+    }
+
+    @Test
+    void aLiveStreamThatIsJoinedInMidFrameIsReadAtOnce() throws IOException {
+        byte[] start = Heard.join(new byte[] {7, 8, 9}, heartbeat(1, 1, 2, 3, 4), position(1, 1, 39.5));
+        var silence = new ByteArrayInputStream(new byte[0]) {
+            @Override
+            public synchronized int read(byte[] into, int from, int most) {
+                decoding.flush();
+                assertThat(heard.times()).containsExactly(NOON);
+                return -1;
+            }
+        };
+        decoding.setArrival(NOON);
+
+        AnyFormat.decode(new SequenceInputStream(new ByteArrayInputStream(start), silence), null, decoding, _ -> {});
     }
 
     @Test

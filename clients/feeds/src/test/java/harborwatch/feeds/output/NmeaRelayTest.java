@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
@@ -117,9 +118,9 @@ final class NmeaRelayTest {
                 .singleElement(InstanceOfAssertFactories.BYTE_ARRAY)
                 .asString(StandardCharsets.US_ASCII)
                 .startsWith("$RAALR,220010.25,001,A,V,PICTURE INCOMPLETE*");
-        assertThat(round(6, track(1, ""), track(2, "")))
+        assertThat(wholeRound(6, track(1, ""), track(2, "")))
                 .containsExactly("$RAALR,220013.25,001,V,V,PICTURE INCOMPLETE", before.getFirst(), before.getLast());
-        assertThat(round(9, track(1, ""), track(2, ""))).isEqualTo(before);
+        assertThat(wholeRound(9, track(1, ""), track(2, ""))).isEqualTo(before);
     }
 
     @Test
@@ -175,7 +176,20 @@ final class NmeaRelayTest {
     }
 
     /** Without their checksums. */
+    @Test
+    void aWholePictureIsStatedAtTheStartAndThenTwiceAMinute() {
+        assertThat(IntStream.of(0, 3, 27, 30, 33)
+                        .filter(second -> wholeRound(second).toString().contains("V,V,PICTURE INCOMPLETE")))
+                .containsExactly(0, 30);
+    }
+
     private List<String> round(int second, Track... tracks) {
+        return wholeRound(second, tracks).stream()
+                .filter(line -> !line.endsWith("V,V,PICTURE INCOMPLETE"))
+                .toList();
+    }
+
+    private List<String> wholeRound(int second, Track... tracks) {
         return Rounds.spell(relay, List.of(tracks), List.of(), NOW + 1_000L * second).stream()
                 .flatMap(bytes -> new String(bytes, StandardCharsets.US_ASCII).lines())
                 .map(line -> line.substring(0, line.length() - 3))
