@@ -30,7 +30,7 @@ record CountingKeeper(int shards) implements TableKeeper {
             long luck = HashCommon.murmurHash3(row.key().id() + row.key().part() * logTime) >>> 1;
             if (luck % 40 == 0
                     && countOf(row) == LAST_COUNT
-                    && !tables.arrived().contains(row)) {
+                    && tables.arrived().stream().map(TableRow::key).noneMatch(row.key()::equals)) {
                 tables.delete(row.key());
             } else if (luck % 40 == 0 && countOf(row) < LAST_COUNT) {
                 tables.put(movedBy(luck / 40, row.with(payload(countOf(row) + 1)), tracks));
