@@ -70,3 +70,4 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `NameWriterTest`'s expected failure for stale names had no way for one node to reach another. `ContactTest` now has that case, with real heartbeats.
 - `NmeaRelayTest`'s other cases pass over the sentence that says that the picture is whole, which is now repeated.
 - `IncidentBundleTest`'s kept note has the id that the product gives it, and not `n`.
+- `Lookout`'s circles of different radii have different prints, as real shapes do.

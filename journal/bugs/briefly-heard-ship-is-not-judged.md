@@ -1,9 +1,11 @@
 # A track that is never confirmed, and ends with fewer than ten updates, raises no alert
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a review of the promises
-- Test: `EvidenceTest.aListedShipThatIsHeardTooBrieflyToBeConfirmedIsCalled`
+- Test: `EvidenceTest.aListedShipThatIsHeardTooBrieflyToBeConfirmedIsCalled`, `RuleAlertsTest.aBrieflyHeardShipIsCalledUnlessItHasATrackOnAnotherShard`
 
-A few nameless plots are what clutter gives. Judging those that have an identity was tried: in one of 30 seeds of the planted events, a stray double then raised its ship's alerts again.
-A cure must ask all shards whether another track has had that identity.
+Judging all that have an identity was tried first: in one of 30 seeds of the planted events, a stray double then raised its ship's alerts again.
+
+Such a track's way now waits while `Bearers` asks every shard whether another track has its identity, or had it in the last two minutes. If none does, or a shard
+is silent for 20 s, it is judged. A few plots with no identity are what clutter gives, and still raise nothing.

@@ -87,6 +87,7 @@ final class Coast {
 
         Place place;
         float northMps;
+        boolean isUnconfirmed;
         Emergency emergency = Emergency.NONE;
         private long timeMs = nowMs;
 
@@ -166,7 +167,12 @@ final class Coast {
         private int write(Status status) {
             TrackRows changes = shards.get(shard).changes;
             int row = changes.add(id);
-            changes.setHead(row, 1, status, Kind.VESSEL, 0);
+            changes.setHead(
+                    row,
+                    1,
+                    isUnconfirmed && status == Status.LIVE ? Status.TENTATIVE : status,
+                    Kind.VESSEL,
+                    isUnconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
             changes.setPosition(row, timeMs, place.latE7(), place.lonE7(), place.errM(), Float.NaN);
             changes.setIdentity(row, Identity.keyOf(identity), identity);
             changes.setVelocity(row, 0, northMps);

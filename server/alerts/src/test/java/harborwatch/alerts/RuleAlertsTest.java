@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -333,7 +334,6 @@ final class RuleAlertsTest {
     }
 
     @Test
-    @KnownBug("takeover-loses-way-of-ended-track")
     void soIsTheWayOfATrackThatEndedWhileItWaited() {
         Ship ship = sailing(0, SHIP, -3_000);
         order(zone(0, Cause.ENTER));
@@ -466,19 +466,118 @@ final class RuleAlertsTest {
                 .doesNotContainAnyElementsOf(Lists.transform(far, ship -> ship.id));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerThatLacksAConfirmedZoneForMinutesJudgesByItWhenItComes(boolean forgets) {
+        Zone old = zones(1, Cause.ENTER)[0];
+        order(old);
+        Ship passing = sailing(0, SHIP, -3_000);
+        Ship staying = sailing(0, OTHER, -4_000);
+        Ship ending = sailing(0, "uas:ending", -5_000);
+        withhold(old, zone(0, Cause.ENTER));
+        sail(passing, -2_000, 0, -2_000, -3_000);
+        coast.pass(180_000);
+        sail(staying, 0);
+        sail(ending, 500);
+        ending.ends();
+        coast.step();
+        assertThat(coast.alerts).hasSize(3);
+
+        coast.forgets = forgets;
+        coast.rules[0] = coast.rules[1];
+        coast.pass(3_000);
+        sail(staying, 10);
+        assertThat(coast.alerts).hasSize(6);
+        assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id, staying.id);
+        sail(staying, 3_000);
+        assertThat(coast.active()).isEmpty();
+    }
+
     @Test
-    @KnownBug("zone-unjudged-after-two-minutes-without-it")
-    void aWorkerThatLacksAConfirmedZoneForMinutesJudgesByItWhenItComes() {
-        Ship ship = sailing(0, SHIP, -3_000);
-        order(zone(0, Cause.ENTER));
-        coast.tell(0, new AlertCommand.Heed(edition));
-        coast.rules[0] = Edition.BLANK;
-        sail(ship, -2_000, 0, -2_000, -3_000);
+    @KnownBug("late-rules-miss-pairs-and-lists")
+    void soItDoesByAList() {
+        Rule entry = new Rule(
+                9,
+                "wanted",
+                Cause.LISTED,
+                Priority.WARNING,
+                Schedule.ALWAYS,
+                Rule.ALL_KINDS,
+                LongSet.of(),
+                Map.of(),
+                null);
+        withhold(new WatchList(Map.of(Identity.keyOf(SHIP), entry)));
+        sailing(0, SHIP, 0).ends();
         coast.pass(180_000);
         coast.rules[0] = coast.rules[1];
         coast.step();
 
         assertThat(coast.alerts).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("crowded-rules-do-not-judge")
+    void aRuleThatFindsNoRoomJudgesLater() {
+        order(Stream.concat(
+                        Stream.of(zones(10_000, Cause.LOITER)),
+                        Stream.of(new Zone(
+                                "zz", zone(0).shape(), zone(0, Cause.ENTER).rules())))
+                .toArray(Zone[]::new));
+        Ship ship = sailing(0, SHIP, 0);
+        coast.pass(8_000);
+        sail(ship, 10);
+        coast.pass(8_000);
+
+        assertThat(coast.alerts.values()).anyMatch(alert -> alert.track() == ship.id);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none,1", "live,0", "ended,0"})
+    void aBrieflyHeardShipIsCalledUnlessItHasATrackOnAnotherShard(String other, int alerts) {
+        order(zone(0, Cause.ENTER));
+        Ship far = sailing(2, other.equals("none") ? OTHER : SHIP, 50_000);
+        Ship brief = coast.ship(0, SHIP, 0);
+        brief.isUnconfirmed = true;
+        sail(brief, 0, 10);
+        if (other.equals("ended")) {
+            far.ends();
+        }
+        brief.ends();
+        coast.forgets = !other.equals("ended");
+        coast.pass(300);
+        coast.forgets = false;
+        coast.pass(2_500);
+        coast.pass(2_500);
+
+        assertThat(coast.alerts).hasSize(alerts);
+        assertThat(coast.tracksWithRows(0, Table.ENDED_WAYS)).isEmpty();
+    }
+
+    @Test
+    @KnownBug("many-ended-ways-wait-in-memory")
+    void soAreThoseOfThousandsThatEndAtOnce() {
+        withhold(zone(0, Cause.ENTER));
+        List<Ship> ships = fleet(2_500);
+        for (int update = 0; update < 16; update++) {
+            ships.forEach(ship -> ship.sailsTo(0));
+            coast.step();
+        }
+        ships.forEach(Ship::ends);
+        coast.step();
+        coast.forgets = true;
+        coast.rules[0] = coast.rules[1];
+        coast.pass(1_000);
+
+        assertThat(coast.alerts.size()).isEqualTo(2_500);
+    }
+
+    /** The first shard pledges to judge by some orders, and then has a worker that lacks them. */
+    private void withhold(Order... all) {
+        Edition before = coast.rules[0];
+        coast.step();
+        order(all);
+        coast.tell(0, new AlertCommand.Heed(edition));
+        coast.rules[0] = before;
     }
 
     private void acknowledgeAllWithLongNotes() {

@@ -13,6 +13,8 @@ final class Bulletin {
     static final int RECEPTION = 4;
     static final int RECEIPT = 5;
     static final int REMARKS = Sections.FIRST_OPTIONAL;
+    static final int SOUGHT = REMARKS + 1;
+    static final int BORNE = REMARKS + 2;
 
     /** Tracks that may come near the receiver's, and the ids of such tracks that have ended. */
     final ByteWriter targets = new ByteWriter();
@@ -25,6 +27,11 @@ final class Bulletin {
 
     final ByteWriter reception = new ByteWriter();
 
+    /** The same for identities: see {@link Bearers}. */
+    final ByteWriter sought = new ByteWriter();
+
+    final ByteWriter borne = new ByteWriter();
+
     /** Set if the receiver's questions have come, whether or not anything is known of them. */
     boolean isAnswer;
 
@@ -36,6 +43,8 @@ final class Bulletin {
                 .putSection(RECEPTION, reception.view())
                 .putSection(RECEIPT, ByteBuffer.allocate(isAnswer ? 1 : 0))
                 .putSection(REMARKS, remarks.view())
+                .putSection(SOUGHT, sought.view())
+                .putSection(BORNE, borne.view())
                 .toBytes();
     }
 

@@ -10,8 +10,10 @@ import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * When a shard first had each of its recent rules, which is before their zone's write was answered. What a ship did until then is not
@@ -22,6 +24,8 @@ final class Debuts {
     private static final long KEPT_MS = 3_600_000;
 
     private static final int MOST_BYTES = 1 << 20;
+
+    final FormerShapes formerShapes = new FormerShapes();
 
     private final int shard;
     private final Tables tables;
@@ -35,6 +39,7 @@ final class Debuts {
     }
 
     void note(Rulebook.Edition edition, Rulebook before, long nowMs) {
+        edition.book().redrawnSince(before).forEach(former -> formerShapes.add(former, nowMs));
         long[] prints = edition.book()
                 .newSince(before)
                 .mapToLong(Debuts::printOf)
@@ -55,8 +60,21 @@ final class Debuts {
         return debutMs > timeMs ? debutMs : 0;
     }
 
+    /** Tells the rules that came with a later edition than some. */
+    Predicate<Rule> newerThan(long version) {
+        var prints = new LongOpenHashSet();
+        for (TableRow row : tables.rows(Table.DEBUTS)) {
+            var in = new ByteReader(row.payload());
+            for (in.getLong(); row.key().part() > version && in.remaining() > 0; ) {
+                prints.add(in.getLong());
+            }
+        }
+        return rule -> prints.contains(printOf(rule));
+    }
+
     /** Also forgets those that a fast clock has dated ahead, which would blind their rules. */
     void trim(long nowMs) {
+        formerShapes.trim(nowMs);
         long bytes = 0;
         latestMs = 0;
         for (TableRow row : List.copyOf(tables.rows(Table.DEBUTS)).reversed()) {

@@ -1,5 +1,8 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.patrol.EndedWays.Doubt;
+import harborwatch.alerts.patrol.EndedWays.Ended;
+import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
@@ -20,18 +23,26 @@ final class Docket {
     private static final long COST_OF_A_WAYPOINT = 10;
     private static final int CONTACTS_A_UNIT = 4;
 
-    /** A track that has ended while it waited for its turn, or was in doubt. */
-    private record Ended(Contact contact, List<Pose> way, boolean isInDoubt) {}
-
     private final Contacts contacts;
     private final Ways ways;
+    private final EndedWays endedWays;
+    private final Bearers bearers;
     private final Judge judge;
     private final Budget budget;
     private final Alerter alerter;
     private final SequencedSet<Contact> due = new LinkedHashSet<>();
     private final Deque<Ended> ended = new ArrayDeque<>();
 
-    Docket(Contacts contacts, Ways ways, Judge judge, Budget budget, Alerter alerter) {
+    Docket(
+            Contacts contacts,
+            Ways ways,
+            EndedWays endedWays,
+            Bearers bearers,
+            Judge judge,
+            Budget budget,
+            Alerter alerter) {
+        this.endedWays = endedWays;
+        this.bearers = bearers;
         this.contacts = contacts;
         this.ways = ways;
         this.judge = judge;
@@ -39,8 +50,13 @@ final class Docket {
         this.alerter = alerter;
     }
 
+    /** For a new worker. */
+    void loadEnded() {
+        endedWays.load().forEach(this::call);
+    }
+
     void load(Collection<TableRow> rows) {
-        ways.load(rows).forEach(this::callIfDue);
+        ways.load(rows, contacts::of).forEach(this::callIfDue);
     }
 
     boolean isEmpty() {
@@ -51,14 +67,21 @@ final class Docket {
     void catchUp() {
         while (!ended.isEmpty() && !budget.isSpent()) {
             Ended over = ended.remove();
-            if (over.isInDoubt && wasADouble(over.contact)) {
-                continue;
+            boolean isDouble = over.doubt() != Doubt.NONE && wasADouble(over.contact());
+            List<Pose> left = isDouble
+                    ? List.of()
+                    : over.way()
+                            .subList(
+                                    replay(over.contact(), over.way()),
+                                    over.way().size());
+            if (left.isEmpty()) {
+                endedWays.delete(over);
+            } else {
+                call(new Ended(over.contact(), left, Doubt.NONE));
             }
-            int judged = replay(over.contact, over.way);
-            if (judged < over.way.size()) {
-                ended.add(new Ended(over.contact, over.way.subList(judged, over.way.size()), false));
+            if (!isDouble) {
+                alerter.lose(over.contact().pose.track);
             }
-            alerter.lose(over.contact.pose.track);
         }
         while (!due.isEmpty() && !budget.isSpent()) {
             Contact contact = due.removeFirst();
@@ -110,11 +133,27 @@ final class Docket {
     /** For a track that no other here takes the place of. */
     void close(Contact over, boolean goesOnElsewhere) {
         boolean isDue = due.remove(over);
-        boolean mayJudge = !goesOnElsewhere && (isDue || wasAnObject(over));
+        Doubt doubt = isDue ? Doubt.NONE : wasAnObject(over) ? Doubt.DOUBLE : Doubt.STRAY;
         List<Pose> way = ways.take(over);
-        if (mayJudge) {
-            ended.add(new Ended(over, way, !isDue));
+        bearers.noteEnded(over);
+        if (!goesOnElsewhere && !way.isEmpty() && (doubt != Doubt.STRAY || over.pose.identity != Identity.NONE)) {
+            call(new Ended(over, way, doubt));
         }
+    }
+
+    private void call(Ended over) {
+        endedWays.put(over);
+        if (over.doubt() != Doubt.STRAY) {
+            ended.add(over);
+            return;
+        }
+        bearers.ask(over.contact().pose.identity, isBorne -> {
+            if (isBorne) {
+                endedWays.delete(over);
+            } else {
+                ended.add(over);
+            }
+        });
     }
 
     /** For a track that ends in doubt. Clutter, and a fix that has missed its ship, are never confirmed and have few updates. */

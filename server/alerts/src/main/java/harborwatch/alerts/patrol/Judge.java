@@ -9,6 +9,7 @@ import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Holds one track against the zones and watch lists. */
@@ -21,10 +22,19 @@ final class Judge {
     private final Budget budget;
     private final Quota quota;
     private final Debuts debuts;
+    private final Consumer<Contact> onJudged;
     private Edition edition = Edition.BLANK;
     private long nowMs;
 
-    Judge(Holds holds, Transponders transponders, Alerter alerter, Budget budget, Quota quota, Debuts debuts) {
+    Judge(
+            Holds holds,
+            Transponders transponders,
+            Alerter alerter,
+            Budget budget,
+            Quota quota,
+            Debuts debuts,
+            Consumer<Contact> onJudged) {
+        this.onJudged = onJudged;
         this.debuts = debuts;
         this.quota = quota;
         this.holds = holds;
@@ -76,6 +86,7 @@ final class Judge {
             return false;
         }
         contact.progress = Progress.NONE;
+        onJudged.accept(contact);
         contact.whereabouts.noteJudged(nowMs);
         return true;
     }
@@ -124,9 +135,10 @@ final class Judge {
             }
             bearing.take(budget);
             if (!bearing.isSettled) {
+                long redrawnMs = contact.whereabouts.wasClearUntil(debuts.formerShapes.of(bearing.zone), budget);
                 budget.spend(bearing.zone.rules().size() * contact.costOfARule());
                 for (Rule rule : bearing.isAway() && contact.holds.isEmpty() ? List.<Rule>of() : bearing.zone.rules()) {
-                    apply(rule, contact, bearing);
+                    apply(rule, contact, bearing, redrawnMs);
                 }
                 bearing.isSettled = Settling.isSettled(contact, bearing);
             }
@@ -155,7 +167,7 @@ final class Judge {
         return true;
     }
 
-    private void apply(Rule rule, Contact contact, Bearing bearing) {
+    private void apply(Rule rule, Contact contact, Bearing bearing, long redrawnMs) {
         if (rule.isAboutPairs()) {
             return;
         }
@@ -164,7 +176,7 @@ final class Judge {
                 || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
             return;
         }
-        bearing.sinceMs = debuts.after(contact.whereabouts.lastCameByMs(), rule);
+        bearing.sinceMs = Math.max(redrawnMs, debuts.after(contact.whereabouts.lastCameByMs(), rule));
         if (!rule.schedule().holdsAt(contact.pose.timeMs)
                 || !(rule.isAboutAMoment() || rule.schedule().holdsAt(nowMs))) {
             conduct.judgeAfterHours(contact, rule, bearing);

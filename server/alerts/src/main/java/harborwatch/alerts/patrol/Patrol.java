@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Patrol {
     private static final long ROUND_MS = 1_000;
-    /** A node gets them in seconds. If it still has not, they may be lost with the controller's state, and the others must hold. */
+    /** A node gets them in seconds. If it still has not, they may be lost with the controller's state, and the others must hold: see {@link Arrears}. */
     private static final long LONGEST_WAIT_FOR_RULES_MS = 120_000;
 
     private final int shard;
@@ -40,6 +40,9 @@ public final class Patrol {
     private final Holds holds;
     private final Judge judge;
     private final Docket docket;
+    private final EndedWays endedWays;
+    private final Bearers bearers;
+    private final Arrears arrears;
     private final Budget budget = new Budget();
     private final Quota quota;
     private final Debuts debuts;
@@ -71,8 +74,11 @@ public final class Patrol {
         transponders = new Transponders(holds, contacts, receivers, replies);
         quota = new Quota(alerter);
         debuts = new Debuts(shard, tables);
-        judge = new Judge(holds, transponders, alerter, budget, quota, debuts);
-        docket = new Docket(contacts, new Ways(tables, contacts), judge, budget, alerter);
+        arrears = new Arrears(shard, tables, debuts, alerter, budget);
+        judge = new Judge(holds, transponders, alerter, budget, quota, debuts, arrears::note);
+        endedWays = new EndedWays(shard, tables);
+        bearers = new Bearers(contacts);
+        docket = new Docket(contacts, Ways.onTracks(tables), endedWays, bearers, judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
 
@@ -137,13 +143,17 @@ public final class Patrol {
         if (wasCurrent && !book.equals(before)) {
             debuts.note(edition, before, nowMs);
         }
-        if (isRoundDue) {
+        if (isRoundDue && arrears.isEmpty()) {
             debuts.trim(nowMs);
         }
         if (isFirst || book.isEmpty()) {
             contacts.noteUnreadUntil(nowMs);
         }
         judge.beginStep(edition, nowMs);
+        bearers.beginStep(nowMs);
+        if (isFirst) {
+            docket.loadEnded();
+        }
         contacts.load(tables.arrived());
         docket.load(isFirst ? tables.rows(Table.WAYS) : tables.arrived());
         if (!book.has(Cause.COLLISION) && !book.has(Cause.MEET)) {
@@ -152,9 +162,15 @@ public final class Patrol {
             pairs = new Pairs(shard, contacts, holds, beat.cells(), budget, quota);
             enlistTheSilent(track -> isFirst || heirs.isHere(track));
         }
-        if (awaitsRules || !book.isEmpty() || !contacts.all().isEmpty()) {
-            budget.renew(awaitsRules ? 0 : Budget.OF_A_TASK);
+        budget.renew(awaitsRules ? 0 : Budget.OF_A_TASK);
+        arrears.step(edition, isPledged(edition), nowMs, late -> carryOn(late, heirs));
+        if (!isPledged(edition) || !book.isEmpty() || !contacts.all().isEmpty()) {
             judge(changes, heirs);
+        }
+        if (isRoundDue) {
+            bearers.makeRound(
+                    beat.committed().get().rows(), otherShards().boxed().toList(), this::bulletinTo);
+            docket.catchUp();
         }
         if (book.has(Cause.DARK)) {
             transponders.listen(observations);
@@ -173,11 +189,22 @@ public final class Patrol {
             pairs.step(book, nowMs, isRoundDue, this::bulletinTo);
         }
         contacts.save();
+        endedWays.save();
     }
 
     /** True while updates wait for a step with room. */
     boolean isBehind() {
         return !docket.isEmpty();
+    }
+
+    /** Gives a track what late rules hold of it. False if it has ended or left. */
+    private boolean carryOn(Contact judgedLate, Heirs heirs) {
+        long track = judgedLate.pose.track;
+        boolean isHere = heirs.of(track) == track && heirs.isHere(track);
+        for (Hold hold : isHere ? judgedLate.holds : List.<Hold>of()) {
+            var _ = holds.adopt(contacts.of(track), hold);
+        }
+        return isHere;
     }
 
     private boolean isPledged(Edition some) {
@@ -288,6 +315,7 @@ public final class Patrol {
             replies.note(sender);
         }
         receivers.read(bulletin.reader(Bulletin.RECEPTION));
+        bearers.read(sender, bulletin);
     }
 
     private Bulletin bulletinTo(int receiver) {

@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.rules.Crowding;
 import harborwatch.alerts.rules.Rule;
 import java.util.Collection;
 
@@ -8,8 +9,6 @@ import java.util.Collection;
  * rule that finds no room. Counting once a round is enough, since the {@link Budget} bounds what a round can add.
  */
 final class Quota {
-    private static final int HOLDS_OF_A_TRACK = 10_000;
-    private static final int RULES_ABOUT_PAIRS = 200;
 
     private static final int HOLDS_OF_A_SHARD = 1_000_000;
     private static final int BEARINGS_OF_A_SHARD = 4_000_000;
@@ -36,12 +35,12 @@ final class Quota {
 
     /** Whether a rule may begin a hold on a track. */
     boolean admits(Rule rule, Contact contact) {
-        return admitsIf(contact.holds.size() < (holds < HOLDS_OF_A_SHARD ? HOLDS_OF_A_TRACK : FEW), rule);
+        return admitsIf(contact.holds.size() < (holds < HOLDS_OF_A_SHARD ? Crowding.RULES_OF_A_TRACK : FEW), rule);
     }
 
     /** Whether a rule may pair a track that so many others do. */
     boolean admitsAboutPairs(Rule rule, int others) {
-        return admitsIf(others < RULES_ABOUT_PAIRS, rule);
+        return admitsIf(others < Crowding.RULES_ABOUT_PAIRS, rule);
     }
 
     /** Call it once a track's bearings have been used. They only spare work. */

@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -16,6 +18,9 @@ import java.util.stream.IntStream;
  * Each is a small row on its track, so whichever worker or shard has the track next judges it.
  */
 final class Ways {
+    /** About. */
+    static final int BYTES_OF_A_ROW = 100;
+
     /** Beyond these, the update that says least about the way gives place. */
     private static final int MOST_OF_A_TRACK = 16;
 
@@ -37,20 +42,31 @@ final class Ways {
     record Waypoint(long part, Pose pose, Doubt doubt) {}
 
     private final Tables tables;
-    private final Contacts contacts;
+    private final int table;
+    private final BiFunction<TableRow.Key, byte[], TableRow> anchored;
 
-    Ways(Tables tables, Contacts contacts) {
+    private Ways(Tables tables, int table, BiFunction<TableRow.Key, byte[], TableRow> anchored) {
         this.tables = tables;
-        this.contacts = contacts;
+        this.table = table;
+        this.anchored = anchored;
+    }
+
+    static Ways onTracks(Tables tables) {
+        return new Ways(tables, Table.WAYS, (key, payload) -> TableRow.onTrack(key, key.id(), payload));
+    }
+
+    /** Those of {@link Arrears}, which stay whatever becomes of their tracks. */
+    static Ways onShard(int shard, Tables tables) {
+        return new Ways(tables, Table.ARREARS, (key, payload) -> TableRow.onShard(key, shard, payload));
     }
 
     /** Takes in those of some rows that are ways', and returns their contacts. */
-    Collection<Contact> load(Collection<TableRow> rows) {
+    Collection<Contact> load(Collection<TableRow> rows, LongFunction<Contact> contactOf) {
         var loaded = new LinkedHashSet<Contact>();
         for (TableRow row :
-                rows.stream().filter(any -> any.key().table() == Table.WAYS).toList()) {
+                rows.stream().filter(any -> any.key().table() == table).toList()) {
             var in = new ByteReader(row.payload());
-            Contact contact = contacts.of(row.key().id());
+            Contact contact = contactOf.apply(row.key().id());
             contact.way.add(
                     new Waypoint(row.key().part(), Pose.readWhole(in), new Doubt(in.getVarint(), in.getVarint())));
             if (in.remaining() > 0) {
@@ -59,7 +75,9 @@ final class Ways {
             loaded.add(contact);
         }
         for (Contact contact : loaded) {
-            if (contact.pose.timeMs == 0 || contact.pose.timeMs - contact.way.getLast().pose.timeMs > OUTDATED_MS) {
+            if (table == Table.WAYS
+                    && (contact.pose.timeMs == 0
+                            || contact.pose.timeMs - contact.way.getLast().pose.timeMs > OUTDATED_MS)) {
                 var _ = take(contact);
                 contact.progress = Progress.NONE;
             } else {
@@ -141,10 +159,10 @@ final class Ways {
                 && !contact.progress.equals(Progress.NONE)) {
             contact.progress.write(out);
         }
-        tables.put(TableRow.onTrack(keyOf(contact, point.part), contact.pose.track, out.toBytes()));
+        tables.put(anchored.apply(keyOf(contact, point.part), out.toBytes()));
     }
 
-    private static TableRow.Key keyOf(Contact contact, long part) {
-        return new TableRow.Key(Table.WAYS, contact.pose.track, part);
+    private TableRow.Key keyOf(Contact contact, long part) {
+        return new TableRow.Key(table, contact.pose.track, part);
     }
 }

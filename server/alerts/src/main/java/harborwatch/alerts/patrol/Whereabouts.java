@@ -185,6 +185,25 @@ final class Whereabouts {
         return bearings;
     }
 
+    /** Until when the way from the last update kept clear of a zone's former shapes, or 0. The new shape must not judge that part. */
+    long wasClearUntil(List<FormerShapes.Former> shapes, Budget budget) {
+        long clearMs = 0;
+        for (int at = 0; at < shapes.size(); at++) {
+            FormerShapes.Former former = shapes.get(at);
+            Pose before = former.untilMs() > lastCameByMs ? lastJudged() : null;
+            if (before != null) {
+                budget.spend(former.shape().cost());
+                if (Leg.within(former.shape(), Schedule.until(former.untilMs()).notBefore(clearMs), before, pose)
+                        .filter(leg -> leg.touches(former.shape()))
+                        .isPresent()) {
+                    break;
+                }
+                clearMs = former.untilMs();
+            }
+        }
+        return clearMs;
+    }
+
     int bearingCount() {
         return bearings.length;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.algorithm.RayCrossingCounter;
 import org.locationtech.jts.geom.Coordinate;
@@ -116,6 +117,17 @@ public final class Figure {
 
     int edgeCount() {
         return edges.size();
+    }
+
+    /** Its middle and a place on each side of its first edge. One of them is nearly always within it. */
+    Stream<S2Point> samples() {
+        Coordinate[] outline = edges.paths().getFirst();
+        var first = new LineSegment(outline[0], outline[1]);
+        return Stream.concat(
+                Stream.of(centre),
+                Stream.of(-1e-7, 1e-7)
+                        .filter(_ -> first.getLength() > 0)
+                        .map(aside -> onEarth(first.pointAlongOffset(0.5, aside))));
     }
 
     int dimension() {

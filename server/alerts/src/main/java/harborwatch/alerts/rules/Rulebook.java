@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
@@ -90,6 +91,30 @@ public final class Rulebook {
                     : List.of();
             return zone.rules().stream().filter(rule -> had.stream().noneMatch(old -> old.on() == rule.on()));
         });
+    }
+
+    /** An earlier book's zones that have another shape in this one. */
+    public Stream<Zone> redrawnSince(Rulebook earlier) {
+        return earlier.zonesById.values().stream()
+                .filter(former ->
+                        zonesById.getOrDefault(former.id(), former).shape().print()
+                                != former.shape().print());
+    }
+
+    /** A book with no lists, and only some of the zones' rules. */
+    public Rulebook zonesWith(Predicate<Rule> isWanted) {
+        return new Rulebook(
+                zonesById.values().stream()
+                        .map(zone -> new Zone(
+                                zone.id(),
+                                zone.shape(),
+                                zone.rules().stream().filter(isWanted).toList()))
+                        .toList(),
+                names);
+    }
+
+    Collection<Zone> zones() {
+        return zonesById.values();
     }
 
     public List<Rule> listing(long identity) {

@@ -28,6 +28,10 @@ public record Shape(List<Figure> figures, double radiusM, double minAltM, double
         return cost;
     }
 
+    public long edgeCount() {
+        return figures.stream().mapToLong(Figure::edgeCount).sum();
+    }
+
     /** It holds the circles around its figures, and a margin. */
     public Bbox box(double marginM) {
         S2LatLngRect box = figures.stream()

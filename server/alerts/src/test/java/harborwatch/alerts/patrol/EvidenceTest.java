@@ -342,7 +342,6 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("briefly-heard-ship-is-not-judged")
     void aListedShipThatIsHeardTooBrieflyToBeConfirmedIsCalled() {
         list(WANTED);
         ship.flags = TrackRows.FLAG_UNCONFIRMED;
@@ -378,19 +377,32 @@ final class EvidenceTest {
         assertAlerts(alerts, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"70,100,0", "70,15,1", "0,100,1"})
+    void norDoesOneBeforeItWasEnlarged(int northM, int redrawnS, int alerts) {
+        passAsAZoneIsEnlarged(northM, redrawnS, () -> {});
+
+        assertAlerts(alerts, 0);
+    }
+
     @Test
-    @KnownBug("passage-before-a-zone-was-redrawn-raises")
-    void norDoesOneBeforeItWasEnlarged() {
-        lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
-        ship.eastM = -300;
-        ship.northM = 70;
-        lookout.runUntil(0, 180, _ -> {});
-        orderASmallCircle(Map.of());
-        lookout.idleAt(100);
-        ship.eastM = 1_500;
-        lookout.runUntil(180, 180, _ -> {});
+    @KnownBug("redrawn-zone-after-takeover")
+    void norAfterATakeover() {
+        passAsAZoneIsEnlarged(70, 100, lookout::takeOver);
 
         assertAlerts(0, 0);
+    }
+
+    private void passAsAZoneIsEnlarged(int northM, int redrawnS, Runnable then) {
+        lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
+        ship.eastM = -300;
+        ship.northM = northM;
+        lookout.runUntil(0, 180, _ -> {});
+        orderASmallCircle(Map.of());
+        lookout.idleAt(redrawnS);
+        then.run();
+        ship.eastM = 1_500;
+        lookout.runUntil(180, 180, _ -> {});
     }
 
     @ParameterizedTest

@@ -106,7 +106,8 @@ final class Lookout implements Alerter {
     }
 
     static Shape circle(double radiusM, double maxAltM) {
-        return new Shape(List.of(Figure.point(at(0, 0))), radiusM, Double.NEGATIVE_INFINITY, maxAltM, 1);
+        return new Shape(
+                List.of(Figure.point(at(0, 0))), radiusM, Double.NEGATIVE_INFINITY, maxAltM, Math.round(radiusM));
     }
 
     static Rule rule(Cause on, Schedule schedule, Map<Limit, Double> limits, String... except) {

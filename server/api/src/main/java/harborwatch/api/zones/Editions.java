@@ -1,9 +1,11 @@
 package harborwatch.api.zones;
 
+import harborwatch.alerts.rules.Crowding;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.api.http.ApiException;
 import harborwatch.control.registry.Table;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
@@ -13,6 +15,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -70,6 +73,17 @@ public final class Editions implements Supplier<Edition> {
         boolean mayKeepKeys = new Upgrade(state.get()).level() >= Levels.THIRD
                 || new Upgrade(state.get()).membersWithout(Levels.THIRD).isEmpty();
         return Shelf.stamped(shelf.pack(id, json, former, mayKeepKeys));
+    }
+
+    /** Throws if some stored values would surely put more rules over one place than can judge there. */
+    void checkRoomFor(Map<String, String> puts) {
+        List<Zone> zones = puts.entrySet().stream()
+                .filter(put -> Shelf.ZONES.has(put.getKey()))
+                .map(put -> (Zone) Shelf.orderOf(put.getKey(), put.getValue()))
+                .toList();
+        new Crowding(get().book(), zones).find().ifPresent(why -> {
+            throw new ApiException(409, why);
+        });
     }
 
     /** True also for a zone that has yet to be indexed. */

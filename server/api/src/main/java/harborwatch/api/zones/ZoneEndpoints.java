@@ -165,7 +165,11 @@ public final class ZoneEndpoints implements Endpoints {
                 _ -> Replies.after(
                         request,
                         Replies.IN_TURN,
-                        checked,
+                        () -> {
+                            Map<String, String> puts = checked.get();
+                            editions.checkRoomFor(puts);
+                            return puts;
+                        },
                         puts -> Replies.when(
                                 request,
                                 write(request, puts, Set.of()),

@@ -1,0 +1,9 @@
+# If none of a shard's living replicas can get a confirmed list, redrawn zone or rule about pairs or silence for two minutes, it judges without it
+
+- State: open
+- Kind: rules
+- Found by: a review of the fix for late zones
+- Test: `RuleAlertsTest.soItDoesByAList`
+
+[The kept ways](zone-unjudged-after-two-minutes-without-it.md) are judged one at a time, and only by the zones' rules that the shard has noted as new. There is room for 100,000
+tracks. A ship that has meanwhile gone to another shard within the zone is called by both.

@@ -1,0 +1,123 @@
+package harborwatch.alerts.patrol;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.Identity;
+import harborwatch.model.Sections;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Finds out whether rules judge a track with some identity on any shard, or did until lately. */
+final class Bearers {
+    /** A stray's track ends this long after its ship's at most, unless it lies at anchor. */
+    private static final long LATELY_MS = 120_000;
+
+    /** If a shard has not answered by then, a repeated alert is better than none. */
+    private static final long LONGEST_WAIT_MS = 20_000;
+
+    private record Inquiry(long sinceMs, Set<Integer> deniedBy, List<Consumer<Boolean>> askers) {}
+
+    private final Contacts contacts;
+    private final Long2LongLinkedOpenHashMap endedMs = new Long2LongLinkedOpenHashMap();
+    private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
+    private final Map<Integer, LongSet> askedBy = new TreeMap<>();
+    private long nowMs;
+
+    Bearers(Contacts contacts) {
+        this.contacts = contacts;
+    }
+
+    void beginStep(long stepMs) {
+        nowMs = stepMs;
+    }
+
+    void noteEnded(Contact over) {
+        if (over.pose.identity != Identity.NONE && isJudged(over)) {
+            endedMs.putAndMoveToLast(over.pose.identity, nowMs);
+        }
+    }
+
+    /** {@code onAnswer} is told whether any track has it. */
+    void ask(long identity, Consumer<Boolean> onAnswer) {
+        inquiries
+                .computeIfAbsent(identity, _ -> new Inquiry(nowMs, new HashSet<>(), new ArrayList<>()))
+                .askers
+                .add(onAnswer);
+    }
+
+    void read(int sender, Sections bulletin) {
+        for (ByteReader in = bulletin.reader(Bulletin.SOUGHT); in.remaining() > 0; ) {
+            askedBy.computeIfAbsent(sender, _ -> new LongLinkedOpenHashSet()).add(in.getLong());
+        }
+        for (ByteReader in = bulletin.reader(Bulletin.BORNE); in.remaining() > 0; ) {
+            long identity = in.getLong();
+            Inquiry inquiry = inquiries.get(identity);
+            if (in.getByte() != 0) {
+                answer(identity, true);
+            } else if (inquiry != null) {
+                inquiry.deniedBy.add(sender);
+            }
+        }
+    }
+
+    void makeRound(TrackRows committed, List<Integer> otherShards, IntFunction<Bulletin> bulletinTo) {
+        while (!endedMs.isEmpty() && Math.abs(nowMs - endedMs.get(endedMs.firstLongKey())) > LATELY_MS) {
+            endedMs.removeFirstLong();
+        }
+        var sought = new LongOpenHashSet(inquiries.keySet());
+        askedBy.values().forEach(sought::addAll);
+        if (sought.isEmpty()) {
+            return;
+        }
+        LongSet borne = borneOf(sought, committed);
+        askedBy.forEach((shard, identities) -> identities.forEach(
+                identity -> bulletinTo.apply(shard).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
+        askedBy.clear();
+        new LinkedHashMap<>(inquiries).forEach((identity, inquiry) -> {
+            boolean isHere = borne.contains(identity.longValue());
+            if (isHere
+                    || inquiry.deniedBy.containsAll(otherShards)
+                    || Math.abs(nowMs - inquiry.sinceMs) > LONGEST_WAIT_MS) {
+                answer(identity, isHere);
+            } else {
+                otherShards.forEach(shard -> bulletinTo.apply(shard).sought.putLong(identity));
+            }
+        });
+    }
+
+    private LongSet borneOf(LongSet identities, TrackRows tracks) {
+        LongSet borne = LongOpenHashSet.toSet(identities.longStream().filter(endedMs::containsKey));
+        for (int row = 0; row < tracks.size(); row++) {
+            if (identities.contains(tracks.identity(row))) {
+                Contact contact = contacts.find(tracks.id(row));
+                if (tracks.status(row) == Status.LIVE || (contact != null && isJudged(contact))) {
+                    borne.add(tracks.identity(row));
+                }
+            }
+        }
+        return borne;
+    }
+
+    private static boolean isJudged(Contact contact) {
+        return contact.whereabouts.lastJudged() != null;
+    }
+
+    private void answer(long identity, boolean isBorne) {
+        Inquiry inquiry = inquiries.remove(identity);
+        if (inquiry != null) {
+            inquiry.askers.forEach(asker -> asker.accept(isBorne));
+        }
+    }
+}
