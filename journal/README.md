@@ -151,5 +151,5 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-in-a-crowd](tracker-in-a-crowd.md) | What does a dense harbor cost? | The profile is flat; two patches are not taken | Yes |
 | [cost-of-0.12.0](cost-of-0.12.0.md) | Why is it dearer than 0.9.0? | Mostly the tracker and the collector; not mended | No |
 | [cost-of-0.13.0](cost-of-0.13.0.md) | Where does the whole brief refuse, and what did the fixes cost? | Mostly in a new cluster's first seconds; mended in part | In part |
-| [passing-queues](passing-queues.md) | Why does a new cluster refuse what it could publish? | A strain threw away queues that would have passed | No |
+| [passing-queues](passing-queues.md) | Why does a new cluster refuse what it could publish? | A strain threw away queues that would have passed | In part |
 | [shorter-manual](shorter-manual.md) | What left the manual? | Reasons and corner cases, which are kept here | Yes |

@@ -30,8 +30,3 @@ These are all the whole runs on a 32-core AMD EPYC virtual machine. Only the las
 In the second row, the host withheld CPU in the first two runs of each kind, and the run with 3.3% also showed an object twice for over 10 s. No earlier build ran on that host, so it is not shown that these changes do no harm on slower cores.
 
 **The cost** is that reports wait up to 2.6 s where they were refused. On the slower cores, single seconds then had a p99 of 3.0 to 3.2 s, and once 5.0.
-
-## Undone
-
-With these changes, two cases of `NarrowLinkTest` fail: one with a p99 of 3,111 ms, and one with [a deleted row](bugs/row-deleted-as-cells-move-on-narrow-links.md). Neither is traced, so all of it was taken out again,
-with the limit of 700,000 tracks and the tests of the open bugs of overload. It is in 9ed37206, 7a984b53 and 8af3ac8e.

@@ -74,7 +74,7 @@ On six simulated nodes in three sites 30 ms apart, the worst reader's p99 went f
 
 ## A worker of 3 GB
 
-A worker's limit is 500,000 tracks, and 3 GB would be about 700,000. Raising it is [one constant](sites-700000-tracks.patch), which is left out because takeovers were not in time.
+A worker's limit was 500,000 tracks, and 3 GB would be about 700,000. It was [raised later](bugs/worker-holds-500000-tracks.md), since these takeovers were not in time.
 These are single runs of `takeover.py` with the default heap, on five cores of a busy machine. There is no run with 495,000 beside them, so some of the delay may be the machine's.
 
 | tracks | fault | first answer, s | longest time with no request saved whole, s | saved whole, of 200 |

@@ -15,7 +15,7 @@ tests:
       - {series: 'harborwatch_shard_worker{shard="0"}', values: 2x30 0x40}
       - {series: 'harborwatch_shard_epoch{shard="0"}', values: 1x30 2+1x40}
       - {series: 'harborwatch_shard_tracks{shard="0"}', values: 1000x71}
-      - {series: 'harborwatch_shard_tracks{shard="1"}', values: 1000x30 460000x40}
+      - {series: 'harborwatch_shard_tracks{shard="1"}', values: 1000x30 640000x40}
       - {series: 'harborwatch_shard_replicas_missing{shard="0"}', values: 0x30 1x40}
       - {series: 'harborwatch_ingest_requests_total{status="503",instance="a"}', values: 0x30 1+1x40}
       - {series: 'harborwatch_observations_total{verdict="saved"}', values: 0+1000x71}

@@ -80,11 +80,11 @@ groups:
           summary: Shard {{ $labels.shard }} is overloaded and refuses whole areas, whose ships may not be shown.
           action: The map marks the areas. Mute a runaway sensor, or add nodes.
       - alert: WorkerFull
-        expr: max by (shard) (harborwatch_shard_tracks) >= 450000
+        expr: max by (shard) (harborwatch_shard_tracks) >= 630000
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Shard {{ $labels.shard }} is near its 500,000 tracks, beyond which new objects are refused.
+          summary: Shard {{ $labels.shard }} is near its 700,000 tracks, beyond which new objects are refused.
           action: Mute a sensor that invents objects, move some of the shard's cells, or add nodes.
       - alert: ObservationsMistimed
         expr: >-

@@ -3,7 +3,7 @@
 - State: open
 - Kind: stalls
 - Found by: the outside audit
-- Test: none that fails; time `harbor-watch faults reboot-all`
+- Test: `FaultSuiteTest.serviceReturnsWithinThreeSecondsOfAPowerCut`
 
 **How it shows.** On separate machines, 0.2.0 and 0.3.0 took 14 to 20 s, with the machines' own start. The audit leaves 28 s out after such a cut.
 We killed three nodes with six shards and 3,000 ships, cleared their marks as a reboot does, and started them on three cores of a very busy machine. Until a batch was saved on all shards:

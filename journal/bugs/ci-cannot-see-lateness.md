@@ -3,6 +3,8 @@
 - State: open
 - Kind: tests
 - Found by: a review of the records
-- Test: none yet
+- Test: `FaultSuiteTest.aRunThatWasLateDoesNotPass`
 
 `FaultSuiteTest` allows `TOO_SLOW` and `TOO_MANY_REFUSED`.
+
+On a shared machine it cannot tell the product's lateness from the machine's. `PassingQueueTest` now holds the whole brief's two queues to their bounds under simulated time, and fails on the earlier admission. Its costs are fixed, so it would not see a dearer tracker.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
-- Test: none but `harbor-watch flood`, since its model passes
+- Test: `ShortfallsUnderLoadTest.aFloodThatMeetsLongPausesSavesNothingLate`
 
 Most of the time went to [cold code](e7-cold-cluster-is-late.md), and to [long steps and elections](e2-flood-goes-unanswered.md). Admission also heeds more now:
 
@@ -25,3 +25,6 @@ Requests then time out, and a node cannot tell a plain client's retry from a rep
 **[Mended for such a core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too).** With 15,000 objects on one quiet core, the p99 was 1.5 and 1.6 s on the stream, and 1.6 and 2.6 s in views. `--objects 3000 --times 95` had 2.0 to 2.2 s in both, on new nodes. A flood that the nodes [cannot receive](flood-beyond-what-nodes-receive.md) is still open.
 
 This stays open too: of two later runs of that flood on a busy machine, one had a p99 of 16 s, probably after a collection had started elections. The model has no sockets, readers or cold code.
+
+`overload-both` is now traced: overdue reviews made steps of 2 s, and transfers waited up to 3 s. Reviews now [stop after 300 ms](../passing-queues.md). Its worst 10 s were 5.5 and 2.4 s before, and 2.6 and 4.2 s after, so that is no proven cure.
+One more flood of 95 times on one core had a p99 of 2.2 s, and saved all distress. The test models a flood that meets long collections.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: tests
 - Found by: the release's fault suite
-- Test: none but the case itself, since its model now passes
+- Test: `ShortfallsUnderLoadTest.aSenderWithinItsShareLosesNothingThoughReceivingAFloodTakesMostOfTheCore`
 
 The test was wrong. Its first coast of 60,000 objects sends 150,000 reports a second, to three nodes of one core that take 150,000 to 200,000. That is far
 over an equal share, which is all that is promised. The case was written with `--objects 12000`, where it lost 0 and 0.28%.
@@ -31,3 +31,5 @@ Two later runs had the same four shared cores, on a machine with a load of 80. B
 Whether that difference is the build's or the machine's is not known.
 
 One run on eight cores, whose host withheld some CPU, had `--warm-up 12 --hold 8`. It failed, with 6.9% refused, at a p99 of 1.4 s. The first coast had 39% of what was saved in the flood, so the nodes' cold cores had little more than twice its load to share.
+
+A later run on six cores, shared with its checker, passed with nothing timely refused. The test is the model with less of the core left. Charging a flood's receiving to its sender has not been tried.

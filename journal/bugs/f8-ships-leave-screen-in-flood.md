@@ -26,3 +26,6 @@ What remains is a core that is full without the flood, where fewer reports are s
 
 [With 9,000 objects on one core](../refusing-on-a-full-core.md#when-the-usual-load-must-give-way-too), 93.3 and 98.7% stayed, against 80 to 98% on 0.9.0.
 The seeded rig shows a cause. When all sensors flood and a sixth of the usual load is saved, one radar can go unheard throughout. It then lost 2 to 8% of its ships, in three seeds of eight.
+
+**That cause was a wrong guess.** In the seeds that were traced, the radar that loses ships is heard, and its tracks turn tentative in the fourth to sixth second. It is heard in parts of scans, so the tracker probably takes the refused plots for misses.
+Misses also end doubles, so they were not simply excused in an overload.

@@ -3,6 +3,8 @@
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: none yet
+- Test: `NarrowLinkTest.soDoLinksThatNarrowToAQuarter`
 
 See [narrow links](../narrow-links.md), and run `harbor-watch faults narrow-links`.
+
+In a later run on six shared cores the case passed, but readers tied to a node had 4.3 to 5.2 s in their worst 10 s. The test narrows the links further, since the simulation is in time at 77%. No fix was tried.

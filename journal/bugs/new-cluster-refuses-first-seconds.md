@@ -3,6 +3,8 @@
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: none yet
+- Test: `PassingQueueTest.soDoesOneOnASlowerWorker`
 
 At 400,000 reports a second, 0.11.0 refused 1.7 to 4.7% of its first minute. [Taking reports first](../cost-of-0.13.0.md) should help, but was not run at that rate. Nor was a new coast of 9,000 on one core, which was 71 to 74% shown after 6 s.
+
+A new coast's queue now [begins no strain](../passing-queues.md), unless the worker is far behind. If it is, the strain still closes all young water, and throws away rows that could have been published, as the test shows. That rate was not run again.

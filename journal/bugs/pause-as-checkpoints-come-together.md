@@ -3,8 +3,6 @@
 - State: open
 - Kind: stalls
 - Found by: a review of the records
-- Test: none yet
+- Test: `CheckpointScheduleTest.logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval`
 
 See [the runs](../cost-of-0.12.0.md#the-pause-in-second-50). The test shows the likely cause, which no trial has confirmed: all of a node's logs write their checkpoints within a third of the interval. No fix was tried.
-
-Its test, and any fix named here, [were undone](../passing-queues.md) together, and are in e9f25a7c.

@@ -3,8 +3,6 @@
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: none yet
+- Test: `SpareTimeTest.aReadIsBegunSoonOrRefused`
 
 This is what is left of [starving reads](history-starves-on-busy-cores.md): only one was complete in the minute of a restart. The queue is bounded by its length, and not by its wait. No fix was tried.
-
-Its test, and any fix named here, [were undone](../passing-queues.md) together, and are in e9f25a7c.

@@ -3,8 +3,6 @@
 - State: open
 - Kind: stalls
 - Found by: a review of the records
-- Test: none yet
+- Test: `ShortfallsUnderLoadTest.aLogThatStandsStillForSecondsSavesNothingLate`
 
 This is what is left of [a stall as a node returned](readers-stall-as-a-node-returns.md), which was seen once. A worker takes a stall for no overload, and so saves what piled up at any age. No fix was tried.
-
-Its test, and any fix named here, [were undone](../passing-queues.md) together, and are in e9f25a7c.

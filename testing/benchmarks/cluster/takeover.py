@@ -91,8 +91,8 @@ def fullest(cluster: Cluster, node: int) -> tuple[int, int]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ships", type=int, default=495_000)
-    parser.add_argument("--period", type=int, default=20, help="seconds between a ship's reports")
+    parser.add_argument("--ships", type=int, default=690_000)
+    parser.add_argument("--period", type=int, default=28, help="seconds between a ship's reports")
     parser.add_argument("--fault", choices=("kill", "freeze"), default="kill")
     parser.add_argument("--launcher", default=LAUNCHER)
     parser.add_argument("--base-port", type=int, default=8400)

@@ -1,6 +1,7 @@
 package harborwatch.cli.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
@@ -16,8 +17,11 @@ import harborwatch.client.Format;
 import harborwatch.model.Verdict;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,20 +34,40 @@ class FaultSuiteTest {
         playSmall(new FaultsCommand(), faultCase, format, folder);
     }
 
+    @Test
+    @KnownBug("ci-cannot-see-lateness")
+    void aRunThatWasLateDoesNotPass() {
+        assertThatThrownBy(() -> assertPasses(Set.of(Breach.TOO_SLOW), "")).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    @KnownBug("c7-slow-after-power-cut")
+    void serviceReturnsWithinThreeSecondsOfAPowerCut(@TempDir Path folder) throws Exception {
+        long stallMs = play(new FaultsCommand(), FaultCase.REBOOT_ALL, Format.BINARY, folder, new StringBuilder())
+                .stallMs();
+
+        assertThat(stallMs).isLessThan(3_000);
+    }
+
     static void playSmall(FaultsCommand command, FaultCase faultCase, Format format, Path folder) throws Exception {
+        var diary = new StringBuilder();
+        Report report = play(command, faultCase, format, folder, diary).report();
+
+        assertPasses(report.findings().breaches(), diary);
+        assertThat(report.readBack()).as(diary::toString).isGreaterThan(1_000);
+        assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
+    }
+
+    private static void assertPasses(Set<Breach> breaches, CharSequence diary) {
+        assertThat(breaches).as(diary::toString).isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+    }
+
+    private static FaultSuite.Outcome play(
+            FaultsCommand command, FaultCase faultCase, Format format, Path folder, StringBuilder diary)
+            throws Exception {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
         var plan = new Plan(List.of(coast), audience, false, ReadBack.USUAL_LIMIT, 3, 2, 0, 0, FreePorts.base());
-        var diary = new StringBuilder();
-
-        Report report = new FaultSuite(plan, command, line -> diary.append(line).append('\n'))
-                .run(faultCase, folder)
-                .report();
-
-        assertThat(report.findings().breaches())
-                .as(diary::toString)
-                .isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
-        assertThat(report.readBack()).as(diary::toString).isGreaterThan(1_000);
-        assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
+        return new FaultSuite(plan, command, line -> diary.append(line).append('\n')).run(faultCase, folder);
     }
 }

@@ -28,6 +28,7 @@ final class Lane {
     // late.
     private static final long OVERLOAD_MEMORY_MS = 500;
     private static final long LONGEST_WAIT_IN_OVERLOAD_MS = 250;
+    private static final double REFUSED_OVER_SAVED_IN_OVERLOAD = 0.5;
 
     // What is under way may all be put in doubt by one pause. So that is little more than was lately saved.
     private static final int FIRST_WINDOW_ROWS = 40_000;
@@ -57,6 +58,8 @@ final class Lane {
     private long rowsUnderWay;
     private double recentlySaved;
     private long savedAt;
+    private double recentlyRefused;
+    private long refusedAt = Long.MIN_VALUE / 2;
     private long lastRequestAt;
     private long overloadAt = Long.MIN_VALUE / 2;
 
@@ -127,6 +130,19 @@ final class Lane {
                 recentlySaved * Math.exp(-Math.min(Math.abs(now - savedAt), LONGEST_FADING_MS) / SAVED_MEMORY_MS)
                         + rows;
         savedAt = now;
+    }
+
+    /** A worker that is catching up refuses a few overdue rows. Holding back a second's rows for that would lose many times as many. */
+    synchronized void onRefused(int rows, long now) {
+        recentlyRefused = recentlyRefused * Math.exp(-Math.abs(now - refusedAt) / SAVED_MEMORY_MS) + rows;
+        refusedAt = now;
+        if (recentlyRefused > REFUSED_OVER_SAVED_IN_OVERLOAD * recentlySaved) {
+            onOverload(now);
+        }
+    }
+
+    synchronized boolean meetsRefusals(long now) {
+        return isOverloaded(now) || Math.abs(now - refusedAt) < OVERLOAD_MEMORY_MS;
     }
 
     synchronized void onOverload(long now) {

@@ -164,6 +164,9 @@ public final class Sender implements AutoCloseable {
 
     private void onAdvice(Lane lane, Map<Integer, Thinning> byShard) {
         long now = clock.millis();
+        if (!byShard.isEmpty()) {
+            lane.onOverload(now);
+        }
         byShard.forEach((shard, thinning) -> told.put(shard, new Advice(thinning, lane, now)));
         told.values().removeIf(advice -> advice.lane().equals(lane) && now - advice.atMs() > THINNING_HOLDS_UNSAID_MS);
     }
@@ -192,15 +195,15 @@ public final class Sender implements AutoCloseable {
                         new Shipment(
                                 parts,
                                 Deadline.of(parts, strainedAt, clock.millis(), routes.timeAt(monotonicMs())),
-                                () -> noteOverload(lane)),
+                                rows -> noteOverload(lane, rows)),
                         lane,
                         nodes.choose(routes.addresses().get(worker)));
             }
         });
     }
 
-    private void noteOverload(Lane lane) {
-        lane.onOverload(clock.millis());
+    private void noteOverload(Lane lane, int rows) {
+        lane.onRefused(rows, clock.millis());
         overloadAt = clock.millis();
     }
 
@@ -212,7 +215,7 @@ public final class Sender implements AutoCloseable {
         var _ = watchdog.watch(
                         node,
                         exchange,
-                        shipment.failedAttempts() + (lane.isOverloaded(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
+                        shipment.failedAttempts() + (lane.meetsRefusals(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
                     lane.onRequestEnded(shipment.size(), failure == null && reply.statusCode() < 500, clock.millis());
                     if (failure == null && reply.statusCode() == 200) {

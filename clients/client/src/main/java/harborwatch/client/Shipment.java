@@ -13,9 +13,11 @@ import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -26,11 +28,12 @@ final class Shipment {
 
     private final List<Part> parts;
     private final Deadline deadline;
-    private final Runnable onOverload;
+    private final IntConsumer onOverload;
     private final int size;
     private int saved;
 
-    Shipment(List<Part> parts, Deadline deadline, Runnable onOverload) {
+    /** {@code onOverload} is told how many rows were refused for that. */
+    Shipment(List<Part> parts, Deadline deadline, IntConsumer onOverload) {
         this.onOverload = onOverload;
         this.deadline = deadline;
         this.parts = parts;
@@ -146,8 +149,9 @@ final class Shipment {
 
     private List<Part> settle(Verdict[] verdicts, String[] details, long now, OptionalLong clusterTime) {
         // Before any caller has its receipt, or its next packet would get a calm cluster's deadline.
-        if (Arrays.asList(verdicts).contains(Verdict.OVERLOAD)) {
-            onOverload.run();
+        int refused = Collections.frequency(Arrays.asList(verdicts), Verdict.OVERLOAD);
+        if (refused > 0) {
+            onOverload.accept(refused);
         }
         var again = new ArrayList<Part>();
         int line = 0;

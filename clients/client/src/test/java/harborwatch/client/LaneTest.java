@@ -63,6 +63,18 @@ class LaneTest {
     }
 
     @Test
+    void aFewRefusalsAreNoOverloadButManyAre() {
+        fillAndShip(40);
+        lane.onRequestEnded(10_000, true, 2_500);
+
+        lane.onRefused(10_000, 2_800);
+        assertThat(lane.takeOverdue(2_800)).isEmpty();
+
+        lane.onRefused(200_000, 2_900);
+        assertThat(lane.takeOverdue(2_900)).hasSize(8);
+    }
+
+    @Test
     void anOldPartDoesNotShareAYoungOnesShortDeadline() {
         List<Part> parts = LongStream.of(2_900, 0, 3_000, 100)
                 .mapToObj(sentAt -> new Part(new Packet(new Observations(), sentAt), IntArrayList.of(0), 1, 0, false))

@@ -2,8 +2,12 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,6 +24,23 @@ class CheckpointScheduleTest {
             count += schedule.beginIfDue((second * mibPerSecond) << 20, spareMib << 20) ? 1 : 0;
         }
         assertThat(count).isBetween(480 / every, 480 / every + 1);
+    }
+
+    @Test
+    @KnownBug("pause-as-checkpoints-come-together")
+    void logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval() {
+        var random = new SplittableRandom(1);
+        List<CheckpointSchedule> logs = Stream.generate(() -> new CheckpointSchedule(
+                        Duration.ofSeconds(30), () -> Duration.ofSeconds(second).toNanos(), random))
+                .limit(12)
+                .toList();
+        long inFirstThird = 0;
+        for (second = 1; second <= 10; second++) {
+            inFirstThird +=
+                    logs.stream().filter(log -> log.beginIfDue(0, 1L << 40)).count();
+        }
+
+        assertThat(inFirstThird).isLessThanOrEqualTo(8);
     }
 
     @ParameterizedTest(name = "{0} MiB at 4 MiB of log a second: every {1} s")

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
  */
 public interface Tracking {
     /** Beyond this many of its own, a tracker is full: see {@link #hasRoomFor}. */
-    int MOST_TRACKS = 500_000;
+    int MOST_TRACKS = 700_000;
 
     /** For how long a supervisor's merge or end holds. It runs out in case the supervisor was wrong. */
     long CORRECTION_MS = 600_000;
@@ -74,11 +74,14 @@ public interface Tracking {
     /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
     default void noteOverload() {}
 
-    /** The next step reviews only the tracks on the screen, and adds only a few besides casualties. The rest stays due. */
+    /** The next step reviews only the tracks on the screen, adds only a few besides casualties, and aligns few radars. The rest stays due. */
     default void putOffUpkeep() {}
 
     /** From now on a step leaves its further reviews to the next, once this is false. */
     default void limitReviews(BooleanSupplier hasTime) {}
+
+    /** The same for the tracks that wait to be shown. Casualties never wait. */
+    default void limitShowing(BooleanSupplier hasTime) {}
 
     /** Overload has closed these {@link harborwatch.model.Thinning#areaOf areas} to plots. Call it at each step while that lasts. */
     default void noteClosed(IntSet areas) {}

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Ships on a grid, 300 m apart, whose rows come in no order. */
 class LargeTakeoverTest {
     private static final long NOW_MS = 1_800_000_000_000L;
-    private static final int SIDE = 709;
+    private static final int SIDE = 837;
 
     @Test
     void everyTrackIsFoundAgainByItsPlace() {
@@ -71,6 +71,16 @@ class LargeTakeoverTest {
                 .doesNotContain(5L)
                 .doesNotHaveDuplicates()
                 .hasSize(25_000);
+    }
+
+    @Test
+    void aWorkerWithNearlyThreeGigabytesOfTracksHasRoomForAnother() {
+        Tracker tracker = takenOver(table(690_000));
+        tracker.finishStep(NOW_MS);
+        var stranger = new Observations();
+
+        assertThat(tracker.hasRoomFor(stranger, stranger.add("radar", 1, NOW_MS, -500_000_000, -900_000_000)))
+                .isTrue();
     }
 
     /** It is timed by its thread, since a busy machine is no fault of the tracker's. */

@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -31,6 +32,19 @@ class NarrowLinkTest {
 
         assertInTimeAt(0.85 * 0.77, 1, 2, 3);
         assertThat(sites.workers()).isEqualTo(workers);
+    }
+
+    @Test
+    @KnownBug("narrow-link-is-late")
+    void soDoLinksThatNarrowToAQuarter() {
+        sites.narrowTo(0.25);
+        sites.runFor(10_000);
+        sites.widen();
+        sites.runFor(RECOVERS_WITHIN_MS);
+
+        assertThat(sites.cluster.hosts)
+                .map(host -> sites.seenAt(host.node, fromMs, fromMs + 10_000).p99Ms())
+                .allMatch(ms -> ms < PROMISED_MS);
     }
 
     @Test

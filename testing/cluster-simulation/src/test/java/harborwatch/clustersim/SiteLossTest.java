@@ -2,6 +2,7 @@ package harborwatch.clustersim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -31,6 +32,21 @@ class SiteLossTest {
                         .clock()
                         .nowMs())
                 .isPositive();
+    }
+
+    /** The machines differ in speed, so that the slowest is short of time for what the others accept and forward. */
+    @Test
+    @KnownBug("late-on-separate-machines")
+    void machinesOfUnequalSpeedPublishInTime() {
+        var sites = new Sites(SEED, "abcabc", 30, 1_000, true);
+        long fromMs = sites.nowMs();
+
+        sites.cluster.hosts.forEach(host -> host.slowdown = 40 * host.node);
+        sites.runFor(10_000);
+        sites.cluster.hosts.forEach(host -> host.slowdown = 1);
+        sites.runFor(5_000);
+
+        assertThat(sites.seenAt(1, fromMs, fromMs + 10_000).p99Ms()).isLessThan(3_000);
     }
 
     @ParameterizedTest(name = "nodes {1} and {2} of {0}")

@@ -38,6 +38,8 @@ public final class Windows {
         long heldBytes;
         /** It fades only with answers, so an outage leaves it as it was. */
         double servedBytes;
+        /** Of what was lately answered, how much more was refused than served. */
+        double refusedOverServed;
 
         final SequencedSet<Pass> unanswered = new LinkedHashSet<>();
         long lastDelayMs;
@@ -45,9 +47,11 @@ public final class Windows {
         long floodedAtMs = Long.MIN_VALUE / 2;
         long usedAtMs;
 
-        void onAnswer(double bytes, long nowMs) {
+        void onAnswer(double bytes, double moreRefused, long nowMs) {
             long gapMs = Math.min(nowMs - answeredAtMs, DEADLINE_MS);
-            servedBytes = servedBytes * StrictMath.exp((double) -gapMs / MEMORY_MS) + bytes;
+            double kept = StrictMath.exp((double) -gapMs / MEMORY_MS);
+            servedBytes = servedBytes * kept + bytes;
+            refusedOverServed = refusedOverServed * kept + moreRefused;
             answeredAtMs = nowMs;
         }
     }
@@ -90,11 +94,13 @@ public final class Windows {
                 long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
                 window.unanswered.remove(this);
                 window.lastDelayMs = nowMs - givenAtMs;
+                window.onAnswer((double) inTime, (double) (bytes - 2 * servedBytes), nowMs);
+                all.onAnswer((double) inTime, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
                 window.floodedAtMs =
-                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 ? nowMs : window.floodedAtMs;
-                window.onAnswer((double) inTime, nowMs);
-                all.onAnswer((double) inTime, nowMs);
+                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 && window.refusedOverServed > 0
+                                ? nowMs
+                                : window.floodedAtMs;
                 hold(-Math.min(servedBytes, heldBytes));
             }
         }

@@ -77,7 +77,8 @@ final class Composer {
 
     private final Observations admitted = new Observations();
     private final SharedCells sharedCells;
-    private final ReviewTime reviewTime;
+    private final UpkeepTime reviewTime;
+    private final UpkeepTime showingTime;
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -108,7 +109,8 @@ final class Composer {
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         sharedCells = new SharedCells(logTime);
-        reviewTime = new ReviewTime(context::monotonicMs);
+        reviewTime = UpkeepTime.forReviews(context::monotonicMs);
+        showingTime = UpkeepTime.forShowing(context::monotonicMs);
         stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
@@ -188,7 +190,8 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
-        tracking.limitReviews(reviewTime.begin());
+        tracking.limitReviews(reviewTime.beginNow());
+        tracking.limitShowing(showingTime.beginWhenAsked());
         Step step = tracking.finishStep(logTime);
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);
@@ -301,8 +304,8 @@ final class Composer {
         }
     }
 
-    long reviewedMs() {
-        return reviewTime.spentMs();
+    long upkeepMs() {
+        return reviewTime.spentMs() + showingTime.spentMs();
     }
 
     long tracksBorn() {

@@ -28,6 +28,8 @@ final class Intake {
     /** Each record has a fixed cost, and a strained worker's rows wait anyway. */
     private static final double STRAINED_STEP_MS = 100;
 
+    private static final double CATCHING_UP_STEP_MS = 200;
+
     /** A step's upkeep looks like the cost of its rows, so it has fewer than these only if births make it very long. */
     private static final int USEFUL_STEP_ROWS = 1_000;
 
@@ -46,6 +48,7 @@ final class Intake {
     private static final long BURST_MS = 1_200;
     private static final long COLD_WAIT_MS = 2_200;
     private static final double LEAST_GROWTH = 0.2;
+    private static final double MOST_LIVE_IN_A_FLUSH = 0.8;
     private static final long STANDING_MS = 500;
     private static final long COLD_FOR_MS = 10_000;
     private static final long STANDING_AFTER_MS = 3_000;
@@ -77,8 +80,6 @@ final class Intake {
     /** In steady rows, what starting a track costs in its own step. Most of its cost comes later. */
     private static final int BIRTH_ROWS = 4;
 
-    private static final double SETTLED_BIRTHS_A_ROW = 0.05;
-
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     private static final class Queue {
@@ -103,7 +104,7 @@ final class Intake {
 
     private final Transit transit = new Transit();
     private final Demand demand;
-    private final boolean beganEmpty;
+    private final NewCoast newCoast;
     private final Supplier<TrackRows> committedTracks;
     private Familiar familiar = Familiar.NOTHING;
     private Plan plan = Plan.OPEN;
@@ -112,13 +113,15 @@ final class Intake {
     private boolean areDisksFull;
     private boolean isStrained;
     private long strainedAtMs;
+    /** Whether any queue is a new coast's, which begins no strain, and loses only the rows that are overdue. */
+    private boolean isCatchingUp;
     /** As the strain began. With none, there is nothing that births could take time from, and they are not rationed. */
     private boolean hasKnownWater;
 
     /** The queue that strain began with is given time to drain. */
     private long firstLongestMs;
 
-    private long refusedAtMs;
+    private long refusedAtMs = Long.MIN_VALUE / 2;
     private long questionedAtMs = Long.MIN_VALUE / 2;
     private long slowMs;
     private long plannedWaitMs;
@@ -163,7 +166,7 @@ final class Intake {
     Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained) {
         this.committedTracks = committedTracks;
         demand = new Demand(nowMs);
-        beganEmpty = committedTracks.get().size() == 0;
+        newCoast = new NewCoast(committedTracks.get().size() == 0);
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
         if (wasStrained) {
@@ -182,6 +185,7 @@ final class Intake {
         (isUrgent(submit.observations(), queue, nowMs) ? urgent : queue.batches).add(batch);
         queue.addedAtMs = nowMs;
         warmAtMs = batch.rows() > 0 ? Math.min(warmAtMs, nowMs + COLD_FOR_MS) : warmAtMs;
+        newCoast.onOffered(batch.rows(), nowMs);
         count(batch, 1);
         return batch;
     }
@@ -214,11 +218,14 @@ final class Intake {
      * the new tracks, which can wait, whereas a row that waits is refused.
      */
     boolean putsRowsFirst(long nowMs) {
-        return isFindingNewCoast(nowMs) && backloggedMs > PLAN_EVERY_MS && backloggedMs < LONGEST_ROWS_FIRST_MS;
+        // What came during one long step is no backlog yet, and must not meet another.
+        boolean isBehind = backloggedMs > PLAN_EVERY_MS || (isCatchingUp && longestWaitMs(nowMs) > PLAN_EVERY_MS);
+        return newCoast.isBeingFound(nowMs) && isBehind && backloggedMs < LONGEST_ROWS_FIRST_MS;
     }
 
-    private boolean isFindingNewCoast(long nowMs) {
-        return beganEmpty && nowMs < warmAtMs;
+    /** Whether the tracker may be getting only parts of its sensors' scans. */
+    boolean losesScans(long nowMs) {
+        return isStrained || (newCoast.isBeingFound(nowMs) && nowMs - refusedAtMs <= CALM_MS);
     }
 
     /** The rows that this step may save. */
@@ -309,11 +316,12 @@ final class Intake {
                 serve(turns.get(i).getValue(), Math.min(stepWork + share, fullWork), longestWaitMs, slices, nowMs);
             }
         }
+        slices.forEach(newCoast::onServed);
         return slices;
     }
 
     /** {@code tookMs} is NaN for a step whose time went on something else than its rows. */
-    void onStepDone(double tookMs, long reviewedMs, long commitMs, long tracksBorn, long nowMs) {
+    void onStepDone(double tookMs, long upkeepMs, long commitMs, long tracksBorn, long nowMs) {
         int idleRows = takeIdleRows();
         if (!wasAsked || Double.isNaN(tookMs)) {
             // The worker was not ready to admit, which is a pause and no backlog.
@@ -329,15 +337,20 @@ final class Intake {
         ration.onStepDone(tracksBorn, tookMs, gapMs, sharedCapacity);
         servedRows = servedRows * fading + takenRows;
         steppedWork = steppedWork * fading + stepWork;
-        steppedMs = steppedMs * fading + Math.clamp(tookMs - (double) reviewedMs, 0, 2.0 * LONGEST_GAP_MS);
+        steppedMs = steppedMs * fading + Math.clamp(tookMs - (double) upkeepMs, 0, 2.0 * LONGEST_GAP_MS);
         births = births * fading + Math.clamp(tracksBorn, 0, takenRows);
         workedMs = workedMs * fading + (backloggedMs > 0 ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
+        // Upkeep that has fallen behind can fill every short step, and would leave the rows almost none of the time.
+        boolean isLong = isCatchingUp && backloggedMs > 0 && plannedWaitMs > PLAN_EVERY_MS;
         // A slow log takes fewer records, so a step may be as long as half a commit.
-        double wantedMs =
-                Math.clamp((double) commitMs / 2, isStrained ? STRAINED_STEP_MS : STEP_MS, LONGEST_GAP_MS / 2.0);
+        double wantedMs = Math.clamp(
+                (double) commitMs / 2,
+                isLong ? CATCHING_UP_STEP_MS : isStrained ? STRAINED_STEP_MS : STEP_MS,
+                LONGEST_GAP_MS / 2.0);
         if (!freshRows.onStepDone(tookMs, tracksBorn, nowMs)
                 && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
-            double rowsPerMs = Math.clamp(stepWork - idleRows, 0, stepRows) / Math.max(tookMs, 0.01);
+            double rowsPerMs = Math.clamp(stepWork - idleRows, 0, stepRows)
+                    / Math.max(tookMs - (isLong ? (double) upkeepMs : 0), 0.01);
             double useful = BIRTH_ROWS * tracksBorn < takenRows
                     ? USEFUL_STEP_ROWS
                     : Math.min(USEFUL_STEP_ROWS, rowsPerMs * LONGEST_GAP_MS / 2);
@@ -364,8 +377,7 @@ final class Intake {
 
     private void replan(long aheadMs, long nowMs) {
         senders.values().removeIf(queue -> queue.batches.isEmpty() && nowMs - queue.addedAtMs > FORGET_SENDER_AFTER_MS);
-        long waitMs =
-                waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
+        long waitMs = longestWaitMs(nowMs);
         // Once gateways refuse, a queue is no burst that will end by itself.
         boolean isFlood = isFloodAt(nowMs);
         if (!isFlood && isFloodAt(nowMs - CALM_MS) && demand.forgetFloods(nowMs)) {
@@ -390,12 +402,16 @@ final class Intake {
         double growth = (double) (waitMs - plannedWaitMs) / (double) (nowMs - plannedAtMs);
         waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
         plannedWaitMs = waitMs;
-        // A queue that births have made ends with them.
-        boolean isPassing = putsRowsFirst(nowMs) && births > SETTLED_BIRTHS_A_ROW * servedRows;
-        boolean isStanding = !isPassing && backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
+        isCatchingUp = !isStrained
+                && newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs);
+        boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
-        boolean isStarved = areDisksFull || (slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS);
-        if (!isStrained && (((isGrowing || isTooLate) && !isExcused) || isStarved || slowMs > STANDING_AFTER_MS)) {
+        boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
+        // A flush ends by itself too, and its rows give way once they near their limit.
+        boolean isFlush = liveRows < MOST_LIVE_IN_A_FLUSH * wantedRows && waitMs + foreseenMs() <= COLD_WAIT_MS;
+        boolean fallsBehind = ((isGrowing && !isFlush) || isTooLate) && !isExcused;
+        boolean isOverloaded = !isCatchingUp && (fallsBehind || isStarved || slowMs > STANDING_AFTER_MS);
+        if (!isStrained && (isOverloaded || areDisksFull)) {
             beginStrain(waitMs + aheadMs, nowMs);
         }
         firstLongestMs = isFlood ? 0 : firstLongestMs;
@@ -417,7 +433,7 @@ final class Intake {
             }
             if (isStrained && strainedAtMs >= plannedAtMs) {
                 // One drone makes its area known within seconds, while the rest of a new coast is still to be found.
-                hasKnownWater = familiar.hasKnownWater() && !isFindingNewCoast(nowMs);
+                hasKnownWater = familiar.hasKnownWater() && !(newCoast.isBeingFound(nowMs) && nowMs < warmAtMs);
             }
             var load = new Triage.Load(
                     demand.flows(nowMs),
@@ -458,6 +474,10 @@ final class Intake {
                 .anyMatch(batch -> plan.spared().contains(batch.submit.sender())
                         && nowMs - batch.arrivedAtMs > LONGEST_STRAINED_MS);
         return areSparedBehind ? StrictMath.exp(-elapsedMs / CAPACITY_MEMORY_MS) : 1;
+    }
+
+    private long longestWaitMs(long nowMs) {
+        return waiting().mapToLong(batch -> nowMs - batch.arrivedAtMs).max().orElse(0);
     }
 
     private boolean isFloodAt(long timeMs) {

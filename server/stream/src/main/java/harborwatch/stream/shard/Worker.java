@@ -420,7 +420,7 @@ final class Worker {
         if (record.mayAdmit) {
             asks.offerTo(record);
         }
-        if (queue.isStrained()) {
+        if (queue.losesScans(lastRecordAtMs)) {
             stepper.composer().noteOverload(queue.plan().thinning().closed());
         }
         if (queue.putsRowsFirst(lastRecordAtMs)) {
@@ -448,7 +448,7 @@ final class Worker {
         if (takesRows) {
             queue.onStepDone(
                     restores ? Double.NaN : tookMs,
-                    stepper.composer().reviewedMs(),
+                    stepper.composer().upkeepMs(),
                     commitMs,
                     stepper.composer().tracksBorn() - bornBefore,
                     context.monotonicMs());

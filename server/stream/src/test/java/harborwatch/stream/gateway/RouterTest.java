@@ -13,6 +13,7 @@ import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -63,6 +64,16 @@ class RouterTest {
         assertThat(outcome.resultNow().refusals())
                 .as("the caller's own deadline has not passed")
                 .containsExactly(new Refusal(1, Verdict.OVERLOAD, 0));
+    }
+
+    @Test
+    @KnownBug("spare-shards-are-late")
+    void soHasWhatWaitedLongForOneThatWasCatchingUp() {
+        nowMs += 2_200;
+
+        answer(new int[] {1}, Answered.redirectTo(3));
+
+        assertThat(sent.getLast().deadline()).isLessThan(800);
     }
 
     @Test

@@ -144,6 +144,21 @@ class SenderQueuesTest {
     }
 
     @Test
+    void oneRefusedBodyAmongSlowlySavedOnesIsNoFlood() {
+        answerMs = 2_200;
+        Sender sender = sender(6);
+        run(5_000);
+
+        capacity = 1;
+        run(200);
+        capacity = Double.POSITIVE_INFINITY;
+        run(5_000);
+
+        assertThat(sender.saved).isLessThan(sender.read);
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
     void aBurstOfManyWindowsIsAbsorbedIfTheWorkersKeepUp() {
         answerMs = 50;
         Sender flush = sender(0);

@@ -70,7 +70,7 @@ public final class Tracker implements Tracking {
     private static final int READ_AT_ONCE = 2_000;
 
     private BooleanSupplier hasTimeForReviews = () -> true;
-    private boolean isUpkeepPutOff;
+    private BooleanSupplier hasTimeForShowing = () -> true;
     private final AwakeClock clock = new AwakeClock();
     private final Tracks tracks = new Tracks(clock);
     private final Sensors sensors = tracks.sensors;
@@ -242,9 +242,10 @@ public final class Tracker implements Tracking {
         budget.open(FOLLOW_UP_MS);
         lateReports.refilter(budget);
         census.work();
-        budget.open(isUpkeepPutOff ? HURRIED_SHOWING_MS : FOLLOW_UP_MS);
+        budget.open(clock.isUpkeepPutOff() ? HURRIED_SHOWING_MS : FOLLOW_UP_MS, hasTimeForShowing);
         lifecycle.showProven(budget);
-        isUpkeepPutOff = false;
+        budget.close();
+        clock.setUpkeepPutOff(false);
         tracks.index.followGrownTrails();
         capacity.review();
         asides.list();
@@ -267,12 +268,17 @@ public final class Tracker implements Tracking {
 
     @Override
     public void putOffUpkeep() {
-        isUpkeepPutOff = true;
+        clock.setUpkeepPutOff(true);
     }
 
     @Override
     public void limitReviews(BooleanSupplier hasTime) {
         hasTimeForReviews = hasTime;
+    }
+
+    @Override
+    public void limitShowing(BooleanSupplier hasTime) {
+        hasTimeForShowing = hasTime;
     }
 
     @Override
@@ -341,7 +347,7 @@ public final class Tracker implements Tracking {
 
     /** Returns false once the budget is used up. */
     private boolean review(IntArrayList slots) {
-        if (isUpkeepPutOff) {
+        if (clock.isUpkeepPutOff()) {
             // Reviews end doubles, so those of the tracks on the screen cannot wait.
             slots.removeIf(slot -> {
                 Track track = tracks.at(slot);

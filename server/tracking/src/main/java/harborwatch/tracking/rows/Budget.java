@@ -1,6 +1,7 @@
 package harborwatch.tracking.rows;
 
 import harborwatch.tracking.state.TrackIndex;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a step may spend on upkeep: about a third of the time since the last one, and rows that fit a record. Work is
@@ -23,6 +24,7 @@ public final class Budget {
     private final Changes changes;
     private long workLimit;
     private int rowLimit;
+    private BooleanSupplier hasTime = () -> true;
 
     public Budget(TrackIndex index, Changes changes) {
         this.index = index;
@@ -30,13 +32,24 @@ public final class Budget {
     }
 
     public void open(long elapsedMs) {
+        open(elapsedMs, () -> true);
+    }
+
+    /** For work whose count can be far from its cost. The budget also ends once the worker has no more time. */
+    public void open(long elapsedMs, BooleanSupplier workerHasTime) {
+        hasTime = workerHasTime;
         workLimit = index.work() + Math.min(elapsedMs, LONGEST_MS) * WORK_PER_MS;
         rowLimit = changes.rows.size() + MOST_ROWS;
+    }
+
+    /** What is spent from now on asks the worker for no time. */
+    public void close() {
+        open(0);
     }
 
     /** Counts work besides that of searches. Returns false once the budget is used up. */
     public boolean spend(int work) {
         workLimit -= work;
-        return index.work() < workLimit && changes.rows.size() < rowLimit;
+        return index.work() < workLimit && changes.rows.size() < rowLimit && hasTime.getAsBoolean();
     }
 }

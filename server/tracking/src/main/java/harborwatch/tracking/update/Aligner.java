@@ -176,6 +176,10 @@ public final class Aligner {
             centre(sensor, sensor.radar);
             return;
         }
+        if (clock.isUpkeepPutOff() && searchedUntilAwakeMs > clock.awakeMs()) {
+            bearings.restUntil(0);
+            return;
+        }
         listShips();
         Sampled first = bearings.sample().getFirst();
         Position origin = new Position().set(first.latE7(), first.lonE7());
