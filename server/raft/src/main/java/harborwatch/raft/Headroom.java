@@ -3,7 +3,9 @@ package harborwatch.raft;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How many bytes a leader may append now, and still have them confirmed in time by a majority's links and disks.
@@ -17,6 +19,8 @@ final class Headroom {
 
     /** A follower that lacks older entries is not waited for. */
     private static final long NEAR_MS = 1_500;
+    /** Unless it has only slipped behind on a full link. If it were let go, that link would get more than before. */
+    private static final long LONGEST_SLIP_MS = 5_000;
 
     // It catches up only if the links are left idle at times. All a node's logs rest together, by its clock.
     private static final long REST_EVERY_MS = 2_000;
@@ -27,6 +31,7 @@ final class Headroom {
     private final List<Replication> followers;
     private final SendWindow uncommitted = new SendWindow(COMMIT_QUEUE_MS);
     private final Deque<Appended> recent = new ArrayDeque<>();
+    private final Map<Replication, Long> nearAtMs = new HashMap<>();
     private long newestOldIndex;
 
     /** The log's entries before {@code firstIndex} count as old. */
@@ -40,6 +45,14 @@ final class Headroom {
         recent.add(new Appended(entry.index(), nowMs));
         while (nowMs - recent.getFirst().atMs > NEAR_MS) {
             newestOldIndex = recent.removeFirst().index;
+        }
+        nearAtMs.entrySet()
+                .removeIf(near -> nowMs - near.getValue() > LONGEST_SLIP_MS
+                        || !near.getKey().window.wasBusy(nowMs));
+        for (Replication follower : followers) {
+            if (follower.matched() >= newestOldIndex && follower.window.wasBusy(nowMs)) {
+                nearAtMs.put(follower, nowMs);
+            }
         }
     }
 
@@ -86,7 +99,7 @@ final class Headroom {
             return room;
         }
         for (Replication other : bestFirst.subList(needed, bestFirst.size())) {
-            if (other.matched() >= newestOldIndex) {
+            if (other.matched() >= newestOldIndex || nearAtMs.containsKey(other)) {
                 room = Math.min(room, other.roomBytes() + other.window.bytes() / 2);
             } else if (Math.floorMod(nowMs, REST_EVERY_MS) < REST_MS) {
                 room = Math.min(room, 0);
