@@ -15,5 +15,5 @@ A lone plot goes to the companion's track, or starts one if that is gone. The no
 In 7,200 sinkings on new seeds, with companions 15 to 60 m off and a takeover in half, no alarm strayed. On other seeds the same runs had 349 stray before. Noting only what scans
 had seen left 7 of those, each with a takeover just before the first signal. Two tracks that were shown before a takeover therefore count as company too.
 
-The cost: if it is the companion that vanishes while the casualty is silent, the alarm stays at that place, beside a new track. Plots cannot tell the two cases apart.
-Nor can they tell two silent boats apart that both sail on within two or three errors of each other. Their tracks then swap as often as before: in about 1 run of 9 at 15 m, and 1 of 40 at 25 m.
+The cost was that [the alarm stayed behind](alarm-stays-behind-when-companion-goes.md) if it was the companion that vanished.
+Plots cannot tell two silent boats apart that both sail on within two or three errors of each other. Their tracks then swap as often as before: in about 1 run of 9 at 15 m, and 1 of 40 at 25 m.

@@ -441,23 +441,55 @@ class AlarmLifeTest {
         }
     }
 
-    @KnownBug("alarm-sails-off-with-lifeboat")
-    @Test
-    void theAlarmStaysAtTheWreckWhenThatLifeboatLeaves() {
+    @ParameterizedTest
+    @CsvSource({"0,60", "1,90"})
+    void theAlarmStaysAtTheWreckWhenThatLifeboatLeaves(double speedMps, double offM) {
         for (int seed = 0; seed < 10; seed++) {
             desk = new Desk();
             random = new Random(seed * 7919L);
             desk.play(0, 400, second -> {
                 if (second % 2 == 0 && second < 220) {
-                    plot(0, 0);
+                    plot(speedMps * second, 0);
                     desk.signal(second == 40 ? Emergency.DISTRESS : Emergency.NONE);
                 }
                 if (second % 2 == 0 && second >= 120) {
-                    plot(60 + 3 * Math.max(0, second - 240), 0);
+                    plot(speedMps * second + offM + 3 * Math.max(0, second - 240), 0);
                 }
             });
 
-            assertThat(desk.alarms()).as("seed %d", seed).singleElement().matches(row -> desk.missM(row, 0, 0) < 150);
+            assertThat(desk.alarms())
+                    .as("seed %d", seed)
+                    .singleElement()
+                    .matches(row -> desk.missM(row, 218 * speedMps, 0) < 150);
+        }
+    }
+
+    @KnownBug("alarm-follows-close-lifeboat-under-way")
+    @Test
+    void soDoesThatOfOneThatSinksUnderWayWithItsLifeboatCloser() {
+        theAlarmStaysAtTheWreckWhenThatLifeboatLeaves(5, 40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,60,0", "1,90,0", "5,120,0", "5,0,60"})
+    void theAlarmSailsOnWithACasualtyThatHasHoistedItsLifeboat(double speedMps, double aheadM, double abeamM) {
+        for (int seed = 0; seed < 5; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            desk.play(0, 400, second -> {
+                if (second % 2 == 0) {
+                    plot(speedMps * second, 0);
+                    desk.signal(second == 40 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+                if (second % 2 == 0 && second >= 120 && second < 180) {
+                    plot(speedMps * second + aheadM, abeamM);
+                }
+            });
+
+            assertThat(desk.alarms())
+                    .as("seed %d", seed)
+                    .singleElement()
+                    .matches(row -> desk.missM(row, 398 * speedMps, 0) < 50);
         }
     }
 

@@ -56,6 +56,7 @@ public final class Associator {
     private final Columns columns;
     private final Straddles straddles;
     private final Wins wins;
+
     private final Copies copies;
     private final NamelessRelays relays;
     private final LongFunction<@Nullable Track> heirs = this::heirOf;
@@ -84,6 +85,7 @@ public final class Associator {
         relays = tracks.relays.nameless;
         columns = new Columns(tracks.filters);
         wins = new Wins(tracks);
+
         copies = new Copies(tracks.clock);
         recovery = new Recovery(tracks);
         straddles = new Straddles(tracks, assignment, columns);
@@ -270,7 +272,7 @@ public final class Associator {
                 && births.startsFlight(plot, contest)) {
             return;
         }
-        int casualtysEdge = winner == null || winner.wasEverLive ? Assignment.NONE : edgeOfUnservedHull(row, winner);
+        int casualtysEdge = winner == null ? Assignment.NONE : edgeOfLoneCasualty(row, winner);
         if (casualtysEdge != Assignment.NONE) {
             applyChoice(row, casualtysEdge, columns.track(assignment.column(casualtysEdge)));
         } else if (winner != null) {
@@ -291,17 +293,33 @@ public final class Associator {
         }
     }
 
-    /** A casualty's only plot is its own, though a track on one of its ends may fit that better. */
-    private int edgeOfUnservedHull(int row, Track winner) {
-        for (int edge = assignment.firstEdge(row); edge < assignment.firstEdge(row + 1); edge++) {
+    /** A casualty's only plot is its own, though a track on one of its ends, or on a companion that has gone, may fit that better. */
+    private int edgeOfLoneCasualty(int row, Track winner) {
+        for (int edge = assignment.firstEdge(row);
+                edge < assignment.firstEdge(row + 1) && columns.hasCasualty();
+                edge++) {
             Track hull = columns.track(assignment.column(edge));
-            if (!assignment.isTaken(assignment.column(edge))
-                    && Casualties.mayBeItsEnd(winner, hull)
-                    && !tracks.detections.isTaken(hull, plots.get(row))) {
+            if (hull.isInDistress()
+                    && !hasAnotherPlot(hull, row)
+                    && (hull.hasCompany
+                            ? isSeenAlone(hull, row, winner)
+                            : hull != winner && Casualties.mayBeItsEnd(winner, hull))) {
                 return edge;
             }
         }
         return Assignment.NONE;
+    }
+
+    private boolean isSeenAlone(Track casualty, int row, Track winner) {
+        Track companion = tracks.withId(casualty.companionId);
+        return (winner == casualty || winner == companion)
+                && (companion == null || !hasAnotherPlot(companion, row))
+                && Company.isSeenAlone(casualty, plots.get(row), tracks);
+    }
+
+    private boolean hasAnotherPlot(Track track, int row) {
+        return (track.column >= 0 && assignment.isTaken(track.column) && assignment.rowOf(track.column) != row)
+                || tracks.detections.isTaken(track, plots.get(row));
     }
 
     /** Where two objects give one plot, the casualty may have sunk. Returns the edge that is to have it. */

@@ -18,6 +18,7 @@ final class Columns {
     private float[] standing = {};
 
     private int size;
+    private boolean hasCasualty;
 
     Columns(Filters filters) {
         this.filters = filters;
@@ -27,6 +28,7 @@ final class Columns {
     void open(int plots) {
         tracks = new Track[2 * plots];
         size = 0;
+        hasCasualty = false;
     }
 
     void close() {
@@ -46,10 +48,15 @@ final class Columns {
             }
             standing[size] =
                     track.isLive() ? (float) filters.stillness(track) : track.wasEverLive ? NOT_LIVE : NEVER_LIVE;
+            hasCasualty |= track.isInDistress();
             tracks[size] = track;
             track.column = size++;
         }
         return track.column;
+    }
+
+    boolean hasCasualty() {
+        return hasCasualty;
     }
 
     int size() {

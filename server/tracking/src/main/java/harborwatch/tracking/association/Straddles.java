@@ -7,6 +7,7 @@ import harborwatch.tracking.estimation.Assignment;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
+import harborwatch.tracking.existence.Company;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
@@ -19,6 +20,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Ends;
 import harborwatch.tracking.track.Keel;
 import harborwatch.tracking.track.Looks;
+import harborwatch.tracking.track.SecondPlot;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -243,6 +245,9 @@ final class Straddles {
         Track track = reading.track;
         plot.isFused = true;
         Looks.note(track, plot);
+        if (Casualties.isAlone(track) && !Casualties.isSplit(track, plot.timeMs)) {
+            track.secondPlot = new SecondPlot(track, tracks);
+        }
         if (!plot.isLate()) {
             track.ends = reading.span == null
                     ? track.ends.lopsided()
@@ -270,6 +275,13 @@ final class Straddles {
         mate.isFused = !leavesMate;
         middle.position.move(share * span.east, share * span.north);
         middle.fit.slot = Track.NONE;
+        way.at(2 * share * span.east, 2 * share * span.north).spread(span.ee, span.en, span.nn);
+        SecondPlot second = middle.isLate() || casualty.isGhost() ? null : casualty.secondPlot;
+        if (second != null && second.provesABoat(casualty, middle, way)) {
+            middle.position.move(-way.east / 2, -way.north / 2);
+            Company.begin(casualty, winner(plots.indexOf(leavesMate ? mate : plot)), second.way());
+            second.putBack(casualty, tracks);
+        }
         return new Straddle(casualty, middle, null);
     }
 

@@ -50,14 +50,19 @@ public final class Casualties {
 
     /**
      * True for a new track that lives on what is taken for one end of a casualty. It may be a lifeboat, so it is shown, but it is neither
-     * live nor company until it draws off.
+     * live nor company until it draws off, or its first plots prove it a boat.
      */
     public static boolean mayBeItsEnd(Track track, Track casualty) {
         return isAlone(casualty)
                 && !track.wasEverLive
                 && !track.hasIdentity()
-                && track.timeMs - casualty.ends.timeMs() < SOONEST_LOST_MS
+                && isSplit(casualty, track.timeMs)
                 && Course.of(casualty).distanceTo(track) < casualty.ends.apartM() + ERRORS * track.errM;
+    }
+
+    /** True if scans have lately given it two plots. */
+    public static boolean isSplit(Track casualty, long timeMs) {
+        return timeMs - casualty.ends.timeMs() < Math.max(SOONEST_LOST_MS, casualty.overdueMs());
     }
 
     /** True if the report, however well it fits, could put an alarm on the wrong object. */

@@ -1,7 +1,12 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.filtering.SteadyCourse;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
@@ -23,9 +28,15 @@ public final class Company {
 
     private static final double ERRORS = 3;
     private static final double PARTED = 1.5;
+    // As log odds.
+    private static final double TO_BE_ALONE = 6;
+    private static final double MOST_PER_PLOT = 5;
+
     private static final int WINDOW_MS = 12_000;
     private static final int WINDOW_SCANS = 8;
     private static final int SCANS_TOGETHER = 3;
+    private static final long SAME_SCAN_MS = 500;
+    private static final double KEEPS_STATION_S = 30;
     /** A casualty that is heard for this long after its companion was last seen is alone. */
     private static final long ALONE_MS = 30_000;
 
@@ -50,6 +61,37 @@ public final class Company {
         return companion == null || plot.timeMs - companion.timeMs > companion.overdueMs();
     }
 
+    /** For a casualty whose second plot has proved to be a boat's, which may have a track. */
+    public static void begin(Track casualty, @Nullable Track boat, Measurement way) {
+        casualty.hasCompany = true;
+        casualty.companionId = boat == null ? 0 : boat.id;
+        casualty.companyMs = casualty.timeMs;
+        casualty.companionWay = way;
+        casualty.secondPlot = null;
+        casualty.ends = casualty.ends.ofTwoBoats();
+    }
+
+    /** Call it for the only plot that a scan has for a casualty and its companion. True once such plots show that the companion has gone. */
+    public static boolean isSeenAlone(Track casualty, Report plot, Tracks tracks) {
+        Measurement way = casualty.companionWay;
+        if (way == null) {
+            return false;
+        }
+        Gaussian led = SteadyCourse.of(casualty, tracks)
+                .predict((plot.timeMs - casualty.timeMs) * 1e-3, SteadyCourse.noise(0));
+        Offset at = new Offset().between(casualty.latE7, casualty.lonE7, plot.position.latE7, plot.position.lonE7);
+        var miss = new Measurement().spread(led.xx + plot.error.ee, led.xy + plot.error.en, led.yy + plot.error.nn);
+        double lead = miss.at(at.east - led.x - way.east, at.north - led.y - way.north)
+                        .distanceSquared()
+                - miss.at(at.east - led.x - casualty.echoEastM, at.north - led.y - casualty.echoNorthM)
+                        .distanceSquared();
+        casualty.aloneOdds = (float)
+                Math.clamp(casualty.aloneOdds + Math.min(lead / 2, MOST_PER_PLOT), -MOST_PER_PLOT, 2 * TO_BE_ALONE);
+        boolean isAlone = casualty.aloneOdds > TO_BE_ALONE;
+        casualty.seenAloneMs = isAlone ? plot.timeMs : casualty.seenAloneMs;
+        return isAlone;
+    }
+
     /** Call it at each review of a casualty, and when it signals. */
     void review(Track casualty) {
         if (casualty.isFlying() || casualty.isBeacon() || Casualties.isLost(casualty, tracks.clock.nowMs())) {
@@ -58,6 +100,11 @@ public final class Company {
         Track nearest = nearestCompanion(casualty);
         if (nearest != null) {
             casualty.companionId = nearest.id;
+            if (nearest.timeMs > casualty.companyMs
+                    && Math.abs(nearest.sight.timeMs - casualty.sight.timeMs) < SAME_SCAN_MS) {
+                casualty.companionWay = stationOf(nearest, casualty);
+                casualty.aloneOdds = 0;
+            }
             casualty.companyMs = Math.max(casualty.companyMs, nearest.timeMs);
         }
         boolean hasCompany = nearest != null || (casualty.hasCompany && !isAloneAgain(casualty));
@@ -65,6 +112,14 @@ public final class Company {
             casualty.hasCompany = hasCompany;
             changes.touch(casualty);
         }
+    }
+
+    /** Null for a boat that can soon be at the casualty's own place. */
+    private @Nullable Measurement stationOf(Track boat, Track casualty) {
+        Measurement way = new Pair(tracks).of(casualty, boat).gap;
+        Gaussian hers = SteadyCourse.of(casualty, tracks);
+        Gaussian its = SteadyCourse.of(boat, tracks);
+        return Math.hypot(hers.u - its.u, hers.v - its.v) * KEEPS_STATION_S < way.length() ? way : null;
     }
 
     private @Nullable Track nearestCompanion(Track casualty) {
@@ -110,7 +165,8 @@ public final class Company {
         Track companion = tracks.withId(casualty.companionId);
         boolean hasDrawnOff = companion != null && gapM(casualty, companion) > PARTED * reachM(casualty);
         return hasDrawnOff
-                || Math.max(casualty.transponder.heardMs, casualty.distressMs) > casualty.companyMs + ALONE_MS;
+                || Math.max(Math.max(casualty.transponder.heardMs, casualty.distressMs), casualty.seenAloneMs)
+                        > casualty.companyMs + ALONE_MS;
     }
 
     private static double gapM(Track casualty, Track other) {

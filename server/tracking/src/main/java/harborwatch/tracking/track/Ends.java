@@ -171,9 +171,11 @@ public record Ends(double east, double north, double variance, long timeMs, doub
     }
 
     private Ends doubtedBy(double logOdds) {
-        return doubt + logOdds < EVEN_DOUBT
-                ? withDoubt(doubt + logOdds)
-                : new Ends(east, north, variance, timeMs, 1, MOST_DOUBT);
+        return doubt + logOdds < EVEN_DOUBT ? withDoubt(doubt + logOdds) : ofTwoBoats();
+    }
+
+    public Ends ofTwoBoats() {
+        return new Ends(east, north, variance, timeMs, 1, MOST_DOUBT);
     }
 
     /** After a scan with one plot, which lay this way from the expected middle. */

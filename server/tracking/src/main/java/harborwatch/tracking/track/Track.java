@@ -6,6 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
@@ -33,6 +34,17 @@ public final class Track extends Custody {
 
     public long companionId;
     public long companyMs;
+
+    /** The way to the companion when scans last saw both, and when one last plainly saw the casualty alone. */
+    public @Nullable Measurement companionWay;
+
+    public long seenAloneMs;
+
+    /** The log odds, by the scans since both were seen, that it is the companion which has gone. */
+    public float aloneOdds;
+
+    /** Set once scans have given this casualty two plots. */
+    public @Nullable SecondPlot secondPlot;
 
     /** Its hull, as {@link harborwatch.model.Outline} packs it. */
     public int outline;

@@ -1,0 +1,12 @@
+# If radar first sees a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm can end up away from her
+
+- State: open
+- Kind: distress
+- Found by: variants of a test
+- Test: `AlarmLifeTest.soDoesThatOfOneThatSinksUnderWayWithItsLifeboatCloser`
+
+This is left of [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md), which has the counts. The middle of the two plots lies 15 to 30 m from her course, which is itself known only to about 8 m.
+So the boat still passes for her other end, and has the alarm when she sinks. If she hoists it instead, [the alarm stays behind](alarm-stays-behind-when-companion-goes.md) in up to 7 runs of 100.
+
+Asking for odds of 20 to 1, and not 150, was tried. At 60 m and 5 m/s, 22 alarms of 100 then sailed off, and not 38. But 7 of 1,800 split hulls left their alarms behind, and not 1, and so did up to 22 of 100 that hoisted the boat.
+Left to try: showing the alarm at both places while the evidence is this weak.
