@@ -71,3 +71,5 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `NmeaRelayTest`'s other cases pass over the sentence that says that the picture is whole, which is now repeated.
 - `IncidentBundleTest`'s kept note has the id that the product gives it, and not `n`.
 - `Lookout`'s circles of different radii have different prints, as real shapes do.
+
+`NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive` now has a second radar or other named ships. Its first set-up is kept, as the test of [a bug that cannot be mended](bugs/lone-dark-boat-abeam-stays-unconfirmed.md).

@@ -50,4 +50,3 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A beacon and a camera's nameless `man_overboard` at one spot give two tracks and two alerts.
 - Playbacks of 600 aircraft took 9.7 s against 4.6 s before long legs were indexed, in one run.
 - Before `finalize`, a moving casualty gets two nearly equal holds, and a blank AIS message 5 may make a node of 0.12.0 refuse a whole batch of names.
-- With no `err_m`, the plots of a boat at rest 333 m from a named ship with no echo are first merged into that ship, which is later unconfirmed. A test of the console tripped on that, and now states errors; nobody else has read that change.

@@ -1,11 +1,13 @@
-# A nameless boat is unconfirmed for as long as a ship with no echo keeps station within ten of its plots' errors
+# Under radars that were known to be aligned, a nameless boat was unconfirmed while a ship with no echo kept station within ten of its plots' errors
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent test of the picture
 - Test: `NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive`
 
-It came with [the rule for close tracks](../two-only-while-shown-two.md). One ship under [a misaligned radar](misaligned-radar-over-few-ships.md) gives the same two tracks.
-The rule was kept, since that double breaks a promise, and this boat is still on the screen. Lists of live tracks lack it, though.
+It came with [the rule for close tracks](../two-only-while-shown-two.md). One ship under [a misaligned radar](misaligned-radar-over-few-ships.md) gives the same two tracks, and the rule never asked whether the radar could be one.
 
-Asking whether the radar has passed its test of alignment does not help, since most of the misaligned ones had. Left to try: ask how strong the evidence of that test was.
+The doubt now ends if a second radar feeds the boat's track, or if its radar has passed the test of alignment and has reported for 30 s. Two other named ships in view are enough for that test.
+Passing it was not enough by itself, since most of the radars that were 1.5° off had, while they were still learning their bias. Of 800 coasts under such a radar, the same two have a long double as before.
+
+The first test had one radar and no other ship. [That cannot be mended](lone-dark-boat-abeam-stays-unconfirmed.md).

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamedShipsLiveOnceTest {
     private static final int SEEDS = 150;
@@ -45,14 +48,40 @@ class NamedShipsLiveOnceTest {
         assertThat(desk.liveRows()).hasSize(1);
     }
 
-    @KnownBug("dark-boat-abeam-stays-unconfirmed")
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aBoatIsNotMergedIntoAFarShipWhoseFixesStateNoError(int scanS) {
+        var desk = new Desk();
+        desk.play(0, 60, second -> {
+            desk.fix("ais", "mmsi:240000100", 0, 0, 0, 0);
+            if (second % scanS == 0) {
+                desk.report("radar", 0, 333);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @KnownBug("lone-dark-boat-abeam-stays-unconfirmed")
     @Test
-    void aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive() {
+    void aBoatAbeamOfAYachtWithNoEchoIsLiveThoughItsRadarSeesNothingElse() {
+        aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive(1, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,3", "1,2", "2,0"})
+    void aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive(int radars, int otherShips) {
         var desk = new Desk();
         desk.play(0, 120, second -> {
-            if (second % 2 == 0) {
-                desk.report("radar", 5 * second, 300);
+            if (second % 2 < radars) {
+                desk.report("radar-" + second % 2, 5 * second, 300);
                 desk.stateError(40);
+            }
+            for (int ship = 1; ship <= otherShips && second % 2 == 0; ship++) {
+                desk.report("radar-0", 2_000 * ship, 3_000);
+                desk.stateError(40);
+                desk.fix("ais", "mmsi:24000020" + ship, 2_000 * ship, 3_000, 0, 0);
+                desk.stateError(5);
             }
             if (second % 10 == 0) {
                 desk.fix("ais", "mmsi:240000100", 5 * second, 0, 5, 90);
@@ -62,7 +91,7 @@ class NamedShipsLiveOnceTest {
 
         assertThat(desk.liveRows())
                 .as("with %s unconfirmed", desk.unconfirmedRows())
-                .hasSize(2);
+                .hasSize(2 + otherShips);
     }
 
     /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */

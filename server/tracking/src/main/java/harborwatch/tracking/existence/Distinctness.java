@@ -13,6 +13,7 @@ import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
@@ -38,6 +39,8 @@ final class Distinctness {
 
     /** A radar that is further off than so many of its errors is soon aligned. */
     private static final double MISALIGNED_ERRORS = 10;
+
+    private static final long ALIGNED_MS = 30_000;
 
     /** Fixes can seem to bear out a course that is this far off. */
     private static final double UNNOTICED_RAD = 0.7;
@@ -198,7 +201,15 @@ final class Distinctness {
                 && !ship.isSeenAt(echo.timeMs)
                 && ship.speedMps() > Motion.ANCHORED_MPS
                 && pair.gap.length() < MISALIGNED_ERRORS * echo.lastErrorM
-                && pair.moveAsOne();
+                && pair.moveAsOne()
+                && !(ship.sight.count == 0 && isPlacedRight(echo));
+    }
+
+    /** Two radars are not off in the same way, and one that has long had named ships in view has learnt what was left of its bias. */
+    private boolean isPlacedRight(Track echo) {
+        Sensor sensor = tracks.sensors.withKey(echo.lastSensorKey);
+        return (sensor != null && sensor.bearings.isTested && sensor.watchedMs > ALIGNED_MS)
+                || (echo.isAtEase && tracks.detections.seersSince(echo, echo.timeMs - COURSE_KNOWN_MS) > 1);
     }
 
     /**

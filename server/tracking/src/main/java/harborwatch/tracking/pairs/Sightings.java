@@ -7,10 +7,12 @@ import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
+import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -223,10 +225,17 @@ public final class Sightings {
     private boolean mayBeFixesOf(Track fixes, Track plots) {
         return fixes.hasIdentity()
                 && !plots.hasIdentity()
-                && square(pair.gap.east) + square(pair.gap.north) < square(fixes.transponder.reachM + 2 * plots.errM)
+                && square(pair.gap.east) + square(pair.gap.north) < square(reachM(fixes.transponder) + 2 * plots.errM)
                 && !tracks.detections.hasSeenSince(fixes, plots.timeMs - Detections.WINDOW_MS)
                 && tracks.detections.hasAny(plots)
                 && !wereLongNeighbours(fixes, plots);
+    }
+
+    /** Fixes that state no error are taken to be rough only while they scatter. */
+    private static double reachM(Transponder own) {
+        return own.hasFitted && own.fix != null
+                ? Math.min(own.reachM, Report.REACH_SIGMAS * own.fix.errM())
+                : own.reachM;
     }
 
     /** An echo can fade. Fixes that state no error may then reach a boat that has long had plots of its own. */
