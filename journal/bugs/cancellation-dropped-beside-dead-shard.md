@@ -3,8 +3,8 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent record of requests
-- Test: `AlertDeskTest.aCancellationReachesAShardThatDidNotAnswerForIt`
+- Test: `AlertDeskTest.aCancellationIsNotConfirmedWhileItsShardIsSilent`
 
 The node read a picture that lacked the shard, found no track, and answered `over`. It now takes what it can of the batch, and answers 503 if a cancellation found no track while a shard was missing.
 
-So while a shard is down, the cancellation of a craft with no track gets 503 too, though it does end the listed call.
+So while a shard is down, the cancellation of a craft with no track gets 503 too.

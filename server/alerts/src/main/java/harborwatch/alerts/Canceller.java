@@ -175,7 +175,7 @@ final class Canceller {
         return true;
     }
 
-    /** For a case that has come from another shard. */
+    /** For a case that has come from another shard, or out of a shared alert. */
     void catchUp(Case arrived, Fleet fleet, long nowMs) {
         for (long identity : arrived.identities()) {
             endings.cancellationsOf(identity).stream()
@@ -190,11 +190,25 @@ final class Canceller {
         }
         called.putBefore(cancellation.saidMs(), nowMs);
         Order order = cancellation.orderTo(called);
-        if (order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs)) {
+        boolean isAfter = order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs);
+        if (isAfter && isCancelledByEveryCaller(cancellation, called, fleet, nowMs)) {
             cancel(called, cancellation, fleet, nowMs);
-        } else if (order == Order.UNKNOWN) {
+        } else if (isAfter || order == Order.UNKNOWN) {
             noteUnsure(cancellation, called, nowMs);
         }
+    }
+
+    /** A supervisor who has taken two callers for one may be wrong. */
+    private boolean isCancelledByEveryCaller(Ending last, Case called, Fleet fleet, long nowMs) {
+        Signal byLabel = called.callByLabel;
+        if (byLabel == null || called.sends == Identity.NONE || called.sends == byLabel.identityKey()) {
+            return true;
+        }
+        return last.identity() == byLabel.identityKey()
+                ? cancellationsOf(called.sends, called, fleet, nowMs)
+                        .anyMatch(one -> one.orderTo(called) == Order.AFTER)
+                : cancellationsOf(byLabel.identityKey(), called, fleet, nowMs)
+                        .anyMatch(one -> one.covers(byLabel, nowMs));
     }
 
     /** Then no two clocks need be compared. */

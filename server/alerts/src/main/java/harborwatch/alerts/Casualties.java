@@ -22,10 +22,12 @@ final class Casualties {
 
     private final Cases cases;
     private final Raiser raiser;
+    private final Canceller canceller;
 
-    Casualties(Cases cases, Raiser raiser) {
+    Casualties(Cases cases, Raiser raiser, Canceller canceller) {
         this.cases = cases;
         this.raiser = raiser;
+        this.canceller = canceller;
     }
 
     /** For a case that may have lost its track. Its alert then stays on the list, and names the track that it had. */
@@ -92,9 +94,13 @@ final class Casualties {
             shared.callByLabel = null;
             shared.calledAs = craft.sentIdentity();
             shared.alert.identity = Identity.text(craft.sentIdentity(), craft.identity());
+            shared.given = craft.shownIdentity();
             cases.touch(shared);
             Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
-            Objects.requireNonNull(ruling.on()).trace.isByIdentityAlone = true;
+            Case raised = Objects.requireNonNull(ruling.on());
+            raised.trace.isByIdentityAlone = true;
+            canceller.catchUp(shared, fleet, nowMs);
+            canceller.catchUp(raised, fleet, nowMs);
         }
     }
 

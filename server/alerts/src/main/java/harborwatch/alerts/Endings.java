@@ -10,6 +10,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Remembers endings by identity, since a slower feed may yet bring a call that one covers. Every shard has them all. */
 final class Endings {
@@ -36,6 +38,20 @@ final class Endings {
 
     List<Ending> cancellationsOf(long identity) {
         return in(Table.CANCELLATIONS, identity);
+    }
+
+    /** Those that have any, in order. */
+    LongStream identitiesFrom(long first) {
+        return Stream.concat(tables.rows(Table.CANCELLATIONS).stream(), tables.rows(Table.ENDINGS).stream())
+                .mapToLong(row -> row.key().id())
+                .filter(identity -> identity >= first)
+                .sorted()
+                .distinct();
+    }
+
+    boolean isEmpty() {
+        return tables.rows(Table.CANCELLATIONS).isEmpty()
+                && tables.rows(Table.ENDINGS).isEmpty();
     }
 
     /** Returns false for one that is known already. */

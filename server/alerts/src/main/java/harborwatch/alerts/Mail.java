@@ -50,12 +50,20 @@ final class Mail {
         private static final int SOUGHT_PLACES = OTHER_ENDINGS + 1;
         private static final int FOUND_PLACES = OTHER_ENDINGS + 2;
         private static final int CALLS = OTHER_ENDINGS + 3;
+        private static final int OLD_ENDINGS = OTHER_ENDINGS + 4;
+        private static final int SHARDS_TOLD = OTHER_ENDINGS + 5;
 
         final int from;
         final List<Ending> endings = new ArrayList<>();
         final List<MissedCall> calls = new ArrayList<>();
         final Multimap<Long, Sighting> sought = LinkedHashMultimap.create();
         final Multimap<Long, Sighting> found = LinkedHashMultimap.create();
+
+        /** Those from before the receiver was added. */
+        final List<Ending> oldEndings = new ArrayList<>();
+
+        /** Its sender may not have known of the shards from this one on. */
+        int shardsTold = Integer.MAX_VALUE;
 
         private Letter(int from) {
             this.from = from;
@@ -83,6 +91,8 @@ final class Mail {
             out.putSection(SOUGHT_PLACES, body -> writePlaces(sought, MOST_SOUGHT_PLACES, body));
             out.putSection(FOUND_PLACES, body -> writePlaces(found, found.size(), body));
             out.putSection(CALLS, body -> calls.forEach(call -> call.write(body)));
+            out.putSection(OLD_ENDINGS, body -> oldEndings.forEach(one -> one.write(body)));
+            out.putSection(SHARDS_TOLD, body -> body.putVarint(shardsTold));
             return out.toBytes();
         }
 
@@ -109,6 +119,10 @@ final class Mail {
             readCraft(sections.reader(FOUND), sections.reader(FOUND_PLACES), letter.found);
             for (ByteReader in = sections.reader(CALLS); in.remaining() > 0; ) {
                 letter.calls.add(MissedCall.read(in));
+            }
+            letter.oldEndings.addAll(Ending.readAll(sections.reader(OLD_ENDINGS)));
+            if (sections.has(SHARDS_TOLD)) {
+                letter.shardsTold = sections.reader(SHARDS_TOLD).getVarintAsInt();
             }
             return letter;
         }
@@ -146,12 +160,18 @@ final class Mail {
 
     List<Letter> toAll() {
         var letters = new ArrayList<Letter>();
-        for (int receiver = 0; receiver < shardCount.getAsInt(); receiver++) {
+        int shards = shardCount.getAsInt();
+        for (int receiver = 0; receiver < shards; receiver++) {
             if (receiver != shard) {
                 letters.add(to(receiver));
             }
         }
+        letters.forEach(letter -> letter.shardsTold = Math.min(letter.shardsTold, shards));
         return letters;
+    }
+
+    boolean waitsFor(int receiver) {
+        return tables.get(keyOf(receiver)) != null;
     }
 
     /** Two of one sender may come in a step, and the second then finds its key taken. */

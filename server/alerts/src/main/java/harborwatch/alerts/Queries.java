@@ -105,20 +105,31 @@ final class Queries {
         }
         // Each craft that fits may be the one.
         List<Sighting> candidates = callers.of(stated, fleet);
+        List<Sighting> takenFor = candidates.isEmpty() ? List.of(stated) : candidates;
         var rulings = new ArrayList<Ruling>();
-        for (Sighting candidate : candidates.isEmpty() ? List.of(stated) : candidates) {
+        for (Sighting candidate : takenFor) {
             rulings.add(hearFrom(candidate, signal, hear.sender(), fleet, nowMs));
         }
-        if (!candidates.isEmpty() && stated.match(candidates.getFirst()) != Match.SAME) {
-            var missed = new MissedCall(signal, hear.sender(), candidates.getFirst());
+        // A named call that has found no craft goes on seeking by itself.
+        if (candidates.isEmpty() ? signal.identity() == null : stated.match(candidates.getFirst()) != Match.SAME) {
+            var missed = new MissedCall(signal, hear.sender(), takenFor.getFirst());
             hear.silentShards().forEach(shard -> mail.to(shard).add(missed));
         }
         return () -> Finding.of(
                 AlertOutcome.worstOf(rulings.stream().map(Ruling::outcome).toList()));
     }
 
+    /** If its caller is surely here, that is also where the sender's alert belongs. */
+    void hear(MissedCall missed, int sender, Fleet fleet, long nowMs) {
+        hear(missed, fleet, nowMs);
+        Sighting stated = missed.signal().sighting();
+        callers.of(stated, fleet).stream()
+                .filter(caller -> stated.match(caller) == Match.SAME)
+                .forEach(caller -> mail.to(sender).found.put(stated.identity(), caller));
+    }
+
     /** It sounds for any other craft that fits it as well as the one that it was taken for. */
-    void hear(MissedCall missed, Fleet fleet, long nowMs) {
+    private void hear(MissedCall missed, Fleet fleet, long nowMs) {
         for (Sighting candidate : callers.of(missed.signal().sighting(), fleet)) {
             Craft craft = fleet.craft(candidate.track());
             // A track that is heard of only since the call, and is not shown, is most likely a wild fix.

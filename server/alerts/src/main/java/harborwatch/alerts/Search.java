@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import com.google.common.collect.HashBasedTable;
 import harborwatch.alerts.Mail.Letter;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
@@ -46,7 +47,23 @@ final class Search {
                 && (isJustCancelled || (one.stands() && !one.isGivenUp()));
     }
 
-    List<Case> seeking(long identity, long nowMs) {
+    /** For a case that has come: those which may be for the same call, and which no track will unite with it. */
+    List<Case> peersOf(Case arrived, Fleet fleet, long nowMs) {
+        if (!isOnlyAPlace(arrived)) {
+            return seeking(arrived.calledAs, nowMs);
+        }
+        List<Case> peers = cases.answeringTo(Identity.NONE).stream()
+                .filter(one -> one.stands() && one.trace.fits(arrived.trace.last(fleet), fleet))
+                .toList();
+        peers.stream().filter(one -> one.track != 0).findFirst().ifPresent(tracked -> arrived.placeOn(tracked.track));
+        return peers;
+    }
+
+    private static boolean isOnlyAPlace(Case one) {
+        return one.stands() && one.answersTo(Identity.NONE) && one.track == 0 && one.alert.track == 0;
+    }
+
+    private List<Case> seeking(long identity, long nowMs) {
         return identity == Identity.NONE
                 ? List.of()
                 : cases.answeringTo(identity).stream()
@@ -110,8 +127,13 @@ final class Search {
             }
         });
         for (Map.Entry<Long, Collection<Sighting>> found : letter.found.asMap().entrySet()) {
-            for (Case one : seeking(found.getKey(), nowMs)) {
-                if (found.getValue().stream().anyMatch(craft -> recognises(one, craft, fleet))) {
+            for (Case one : cases.answeringTo(found.getKey())) {
+                if (one.stands() && found.getValue().stream().anyMatch(craft -> one.trace.prefers(craft, fleet))) {
+                    fleet.mark(one.track, Emergency.NONE, 0);
+                    one.leaveTrack();
+                    cases.send(one, letter.from);
+                } else if ((seeks(one, nowMs) || isOnlyAPlace(one))
+                        && found.getValue().stream().anyMatch(craft -> recognises(one, craft, fleet))) {
                     cases.send(one, letter.from);
                 }
             }

@@ -16,6 +16,7 @@ public final class Table {
     public static final int ARREARS = 17;
     public static final int EXPIRIES = 20;
     public static final int LATE_IDS = 24;
+    static final int BRIEFING = 31;
 
     private Table() {}
 }

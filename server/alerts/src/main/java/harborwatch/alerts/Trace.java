@@ -83,6 +83,16 @@ final class Trace {
         return isByIdentityAlone && namesakes.contains(of.track);
     }
 
+    /** Its calls all came from where that craft is, and its own track is only near them. */
+    boolean prefers(Sighting craft, Fleet fleet) {
+        return fleet.craft(of.track) != null
+                && isByIdentityAlone
+                && statedPlace() != null
+                && of.alert.otherPlaces.isEmpty()
+                && stated().withoutTrack().match(craft) == Match.SAME
+                && stated().withoutTrack().match(last(fleet)) != Match.SAME;
+    }
+
     /** Returns whether that is news. */
     boolean noteNamesake(long track) {
         return track != 0 && namesakes.size() < MOST_NAMESAKES && namesakes.add(track);

@@ -54,6 +54,7 @@ public final class Watch {
     private final Search search;
     private final Raiser raiser;
     private final Endings endings;
+    private final Briefing briefing;
     private final Canceller canceller;
     private final Calls calls;
     private final Casualties casualties;
@@ -89,10 +90,11 @@ public final class Watch {
         search = new Search(shard, cases, mail);
         raiser = new Raiser(cases, search, newIds);
         endings = new Endings(shard, tables);
+        briefing = new Briefing(shard, tables, endings, mail, shardCount);
         var callers = new Callers(cases);
         canceller = new Canceller(cases, callers, endings, raiser, mail);
         calls = new Calls(cases, callers, endings, canceller, raiser);
-        casualties = new Casualties(cases, raiser);
+        casualties = new Casualties(cases, raiser, canceller);
         rules = new RuleAlerts(shard, tables, beat, newIds);
         queries = new Queries(
                 cases,
@@ -135,7 +137,8 @@ public final class Watch {
         }
         for (Letter letter : mail.take()) {
             letter.endings.forEach(ending -> canceller.take(ending, fleet, nowMs));
-            letter.calls.forEach(missed -> queries.hear(missed, fleet, nowMs));
+            letter.calls.forEach(missed -> queries.hear(missed, letter.from, fleet, nowMs));
+            briefing.read(letter);
             search.read(letter, fleet, nowMs);
         }
         arrivals.forEach(search::noteArrival);
@@ -160,6 +163,7 @@ public final class Watch {
         var origin = new Origin(shard, turn.sequence(), nowMs);
         cases.save(origin);
         rules.cases.save(origin);
+        briefing.goOn();
         mail.post();
         return findings.stream().map(Supplier::get).toList();
     }
@@ -196,7 +200,7 @@ public final class Watch {
             casualties.noteAnchor(one);
             search.lookHere(one, fleet, nowMs);
             canceller.catchUp(one, fleet, nowMs);
-            casualties.unite(search.seeking(one.calledAs, nowMs), fleet, nowMs);
+            casualties.unite(search.peersOf(one, fleet, nowMs), fleet, nowMs);
         }
         return arrivals;
     }

@@ -57,6 +57,9 @@ final class Coast {
 
     long versionSkip;
 
+    /** The others have yet to be added. */
+    int knownShards = SHARDS;
+
     /** The most that any record has had of rows. */
     long mostBytes;
 
@@ -306,7 +309,7 @@ final class Coast {
                         number,
                         tables,
                         steppedMs,
-                        () -> SHARDS,
+                        () -> knownShards,
                         () -> ++lastId,
                         alert -> mayDrop && crowdedOut.add(alert),
                         beat);

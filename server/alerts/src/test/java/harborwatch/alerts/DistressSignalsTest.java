@@ -7,6 +7,7 @@ import static harborwatch.model.alert.Signal.Type.CANCELLATION;
 import static harborwatch.model.alert.Signal.Type.MENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import harborwatch.alerts.Coast.Ship;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
@@ -17,6 +18,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -384,6 +386,52 @@ final class DistressSignalsTest {
                 .map(alert -> alert.identity() + " " + alert.track())
                 .containsExactlyInAnyOrder(SHIP + " " + ship.id, other + " 0");
         assertThat(ship.emergency).isEqualTo(DISTRESS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SHIP, "mmsi:240000999", SHIP + " mmsi:240000999", "mmsi:240000999 " + SHIP})
+    void andEachCancelsOnlyItsOwnCall(String cancellers) {
+        String other = "mmsi:240000999";
+        Ship ship = coast.ship(0, SHIP, 0);
+        coast.tell(0, word(CALL, "dsc", other, null, 0));
+        say(CALL, "dsc", 0);
+        ship.label = other;
+        coast.pass(2_000);
+        var calling = new ArrayList<>(List.of(SHIP, other));
+
+        for (String identity : cancellers.split(" ", -1)) {
+            coast.tell(0, word(CANCELLATION, "dsc", identity, null, 0));
+            coast.tell(0, word(CANCELLATION, "relay", identity, null, 0));
+            calling.remove(identity);
+        }
+        assertThat(coast.active()).hasSameSizeAs(calling);
+        ship.label = null;
+        coast.pass(2_000);
+
+        assertThat(coast.active()).map(Alert::identity).isEqualTo(calling);
+        assertThat(ship.emergency).isEqualTo(calling.contains(SHIP) ? DISTRESS : NONE);
+    }
+
+    @Test
+    void aShardThatIsAddedKnowsWhatHasEnded() {
+        coast.knownShards = 2;
+        List<Hear> calls = IntStream.range(0, 700)
+                .mapToObj(craft -> word(CALL, "dsc", "uas:" + craft, null, 0))
+                .toList();
+        coast.tellAll(1, calls);
+        for (List<Hear> some : Lists.partition(calls, 100)) {
+            coast.tellAll(
+                    1,
+                    some.stream()
+                            .map(call -> word(CANCELLATION, "dsc", call.signal().identity(), null, 0))
+                            .toList());
+        }
+
+        coast.knownShards = 3;
+        coast.pass(3_000);
+
+        assertThat(coast.tellAll(2, calls)).allMatch(outcome -> outcome.result() == Result.OVER);
+        assertThat(coast.alerts).hasSize(700);
     }
 
     @Test

@@ -189,20 +189,16 @@ final class AlertDeskTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCallReachesItsShipOnASilentShardThoughANamesakeIsFoundFirst(boolean isPlaced) {
-        int edgeE7 = IntStream.iterate(LAT_E7, latE7 -> latE7 + 500_000)
-                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
-                .findFirst()
-                .orElseThrow();
-        launch(SHIP, edgeE7 - 500_000);
+        int edgeE7 = edgeOfNextShard();
+        long namesake = launch(SHIP, edgeE7 - 500_000);
         long caller = launch(SHIP, edgeE7);
         cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(edgeE7);
 
-        long nowMs = cluster.scheduler.nowMs();
-        Place place = isPlaced ? new Place(edgeE7, 0, 10) : null;
-        outcomeOf(new Hear(
-                new Signal(Signal.Type.CALL, Emergency.DISTRESS, "dsc", SHIP, nowMs, nowMs, place, null), "feed"));
+        outcomeOf(word(Signal.Type.CALL, SHIP, isPlaced ? new Place(edgeE7, 0, 10) : null));
 
         assertThat(emergencyOf(caller)).isEqualTo(Emergency.DISTRESS);
+        assertThat(emergencyOf(namesake)).isEqualTo(isPlaced ? Emergency.NONE : Emergency.DISTRESS);
+        assertThat(alerts.newest.values()).filteredOn(Alert::isActive).hasSize(isPlaced ? 1 : 2);
     }
 
     @Test
@@ -235,14 +231,49 @@ final class AlertDeskTest {
     }
 
     @Test
-    void aCancellationReachesAShardThatDidNotAnswerForIt() {
+    void aCancellationIsNotConfirmedWhileItsShardIsSilent() {
         int latE7 = awayFromHome();
         long track = launch(SHIP, latE7);
         say(Signal.Type.CALL, SHIP);
         cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(latE7);
 
-        assertThat(say(Signal.Type.CANCELLATION, SHIP).result()).isEqualTo(Result.OVER);
+        Hear cancellation = word(Signal.Type.CANCELLATION, SHIP, null);
+        assertThat(submit(cancellation).exceptionNow()).isInstanceOf(UnavailableException.class);
+        cluster.isLost = _ -> false;
+
+        assertThat(outcomeOf(cancellation).result()).isEqualTo(Result.OVER);
         assertThat(emergencyOf(track)).isEqualTo(Emergency.NONE);
+    }
+
+    @Test
+    void aNamesakeOnASilentShardCancelsNoAlarmButTheCasualtyCanFromItsPlace() {
+        int latE7 = edgeOfNextShard() + 2_000_000;
+        launch(SHIP, LAT_E7);
+        long casualty = launch(SHIP, latE7);
+        assertThat(shardAt(latE7)).isNotEqualTo(shardAt(LAT_E7));
+        signalFrom(latE7);
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(LAT_E7);
+
+        var unplaced = submit(word(Signal.Type.CANCELLATION, SHIP, null));
+        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.DISTRESS);
+        assertThat(unplaced.exceptionNow()).isInstanceOf(UnavailableException.class);
+
+        outcomeOf(word(Signal.Type.CANCELLATION, SHIP, new Place(latE7, 0, 10)));
+        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.NONE);
+    }
+
+    @Test
+    void aNamelessCallThatIsRepeatedWhileItsShardIsSilentEndsUpWithOneAlert() {
+        Hear call = word(Signal.Type.CALL, null, new Place(LAT_E7, 0, 10));
+        Alert first = alertOf(outcomeOf(call));
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(LAT_E7);
+
+        outcomeOf(call);
+
+        assertThat(alerts.newest.values())
+                .filteredOn(Alert::isActive)
+                .map(Alert::id)
+                .containsExactly(first.id());
     }
 
     @Test
@@ -282,9 +313,13 @@ final class AlertDeskTest {
     }
 
     private AlertOutcome say(Signal.Type type, String identity) {
+        return outcomeOf(word(type, identity, null));
+    }
+
+    private Hear word(Signal.Type type, @Nullable String identity, @Nullable Place place) {
         long nowMs = cluster.scheduler.nowMs();
         Emergency emergency = type == Signal.Type.CALL ? Emergency.DISTRESS : Emergency.NONE;
-        return outcomeOf(new Hear(new Signal(type, emergency, "dsc", identity, nowMs, nowMs, null, null), "feed"));
+        return new Hear(new Signal(type, emergency, "dsc", identity, nowMs, nowMs, place, null), "feed");
     }
 
     private void signalFrom(int latE7) {
@@ -354,6 +389,13 @@ final class AlertDeskTest {
         int home = cluster.foundingCells.ownerOf(Cells.leafFor(Identity.keyOf(SHIP)));
         return IntStream.iterate(LAT_E7, latE7 -> latE7 + 100_000)
                 .filter(latE7 -> shardAt(latE7) != home)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int edgeOfNextShard() {
+        return IntStream.iterate(LAT_E7, latE7 -> latE7 + 500_000)
+                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
                 .findFirst()
                 .orElseThrow();
     }

@@ -73,6 +73,10 @@ final class CallForwarder {
         Slot(Waiting first) {
             newest = first;
         }
+
+        boolean cancels() {
+            return newest.call.emergency().equals(Call.CANCELLED);
+        }
     }
 
     private record Attempt(Slot slot, Waiting sent) {}
@@ -278,8 +282,13 @@ final class CallForwarder {
                 .collect(Collectors.toMap(call -> String.valueOf(call.identity()), Call::time, Math::min));
         Predicate<Call> isInTurn = call -> !call.emergency().equals(Call.CANCELLED)
                 || call.time() <= firstMs.getOrDefault(String.valueOf(call.identity()), Long.MAX_VALUE);
-        List<Attempt> due = waiting.values().stream()
+        Map<Boolean, List<Slot>> cancels = waiting.values().stream()
                 .filter(slot -> isInTurn.test(slot.newest.call) && !slot.isInFlight && nowMs - slot.triedMs >= RETRY_MS)
+                .collect(Collectors.partitioningBy(Slot::cancels));
+        // Cancellations wait for a shard that is down, so they go apart from the calls, and take only one sender.
+        boolean mayCancel = cancels.getOrDefault(false, List.of()).isEmpty()
+                && waiting.values().stream().noneMatch(slot -> slot.isInFlight && slot.cancels());
+        List<Attempt> due = cancels.getOrDefault(mayCancel, List.of()).stream()
                 .sorted(Comparator.comparingLong(slot -> slot.triedMs))
                 .limit(CALLS_PER_REQUEST)
                 .map(slot -> new Attempt(slot, slot.newest))

@@ -317,6 +317,20 @@ final class FeedTest {
     }
 
     @Test
+    void cancellationsThatTheClusterCannotTakeShareNoRequestWithCalls() throws Exception {
+        node.status = 503;
+        runUntil(() -> node.calls().size() >= 4, feed -> {
+            input(text(1, "CANCEL MAYDAY") + text(2, "MAYDAY")).run(feed);
+            Thread.sleep(Long.MAX_VALUE);
+        });
+
+        assertThat(node.callBodies)
+                .filteredOn(body -> body.contains("cancelled"))
+                .isNotEmpty()
+                .noneMatch(body -> body.contains("distress"));
+    }
+
+    @Test
     void aCallIsOfferedUntilItIsTakenAndThenNoMore() throws Exception {
         node.outcomes.addAll(List.of("full", "listed"));
         runToEnd(input(unplacedAlert(1)));

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * both, so "none has it" is believed only when all have said so twice.
  *
  * <p>A shard that is down must not hold up a call. After a takeover's time the call goes to another, and if the silent shard had an
- * alert for it, the two are merged later. If it has a namesake, it is told of the call by letter.
+ * alert for it, the two are merged later. If it has a namesake, it is told of the call by letter. A cancellation waits for it,
+ * unless its position says whose it is.
  */
 final class Errand {
     private static final long DEADLINE_MS = 4_500;
@@ -217,14 +218,20 @@ final class Errand {
                     }
                     List<Integer> holders = holdersOf(findings, callers);
                     boolean isLeaving = !holding(findings, Holding.LEAVING).isEmpty();
-                    boolean isSure = impatient.isDone() || (!isLeaving && (wasMissed || !holders.isEmpty()));
+                    boolean mayBeANamesakes =
+                            cancels && callers.stream().noneMatch(one -> stated.match(one) == Match.SAME);
+                    List<Integer> silent = silentIn(findings);
+                    boolean isSure = mayBeANamesakes
+                            ? wasMissed && !isLeaving && silent.isEmpty()
+                            : impatient.isDone() || (!isLeaving && (wasMissed || !holders.isEmpty()));
                     if (!isSure || findings.isEmpty()) {
                         return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
                     }
+                    var told = new Hear(signal, hear.sender(), hear.isUndated(), silent);
                     int home = homeOf(signal);
                     CompletableFuture<AlertOutcome> heard = holders.isEmpty()
-                            ? at(findings.containsKey(home) ? home : findings.firstKey(), hear)
-                            : atEach(holders, new Hear(signal, hear.sender(), hear.isUndated(), silentIn(findings)));
+                            ? at(findings.containsKey(home) ? home : findings.firstKey(), told)
+                            : atEach(holders, told);
                     return cancels && missesEveryAlarm(findings.values())
                             ? heard.thenApply(_ -> AlertOutcome.of(Result.AMBIGUOUS))
                             : heard;
