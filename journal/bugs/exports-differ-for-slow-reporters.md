@@ -11,4 +11,4 @@ point for the leg on which a ship leaves.
 
 Playback now gives that point in `exits`. The console and the player move the ship toward it, and an export leaves out one that is outside
 by then. An incident takes names from its tracks as well as their points.
-The three missing ships were not traced. [One cause of such misses](passages-miss-a-few-craft.md) is fixed.
+Ships were missing because 0.12.0 joined no points over 200 s apart: under it, each of the 1,210 misses in the random views of `SlowReportersTest` is on such a leg. There are now none.

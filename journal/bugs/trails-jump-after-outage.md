@@ -12,6 +12,6 @@ Two tracks were compared at the newer one's time. By then the lost one was vague
 was once sharp, and the neighbour had then been 300 to 400 m away. `Pasts` now compares them at the lost one's time too, and refuses a way that the ship cannot have sailed.
 All three searches for a merge ask it.
 
-With stops of 36 s, one ship in four runs still jumped 318 m in 14 s, with no merge. It was not traced.
+With stops of 36 s, one ship in four runs still jumped 318 m in 14 s, with no merge. Such runs were traced to [a backlog that began early](early-backlog-leads-named-ship-off.md).
 
 A neighbour that moved nearer to the lost ship's course than its own was [another bug](id-passes-to-neighbour-in-short-outage.md).

@@ -134,6 +134,23 @@ class OutageTest {
                 .matches(row -> desk.missM(row, 8 * 58, 0) < 30);
     }
 
+    /** The boat passes 30 m from her old course, and turns away. */
+    @Test
+    void norIfItBeginsSoonAfterHerLastReport() {
+        Desk desk = namedShipBeforeAnOutage(36);
+        for (int second = 67; second <= 95; second += 2) {
+            desk.report("radar", 8 * second, -30 + 4 * (67 - second));
+            desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
+            desk.step(10);
+        }
+
+        TrackRows rows = desk.picture.rows();
+        assertThat(IntStream.range(0, rows.size()).filter(row -> rows.identity(row) != Identity.NONE))
+                .singleElement()
+                .satisfies(row -> assertThat(desk.missM(row, 8e-3 * (rows.time(row) - Desk.START_MS), 0))
+                        .isLessThan(60));
+    }
+
     @Test
     void norDoesItBendHerTrailOnceHerFixHasCome() {
         assertTrailIsNotBent(46, 120);

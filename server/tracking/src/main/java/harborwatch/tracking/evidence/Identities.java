@@ -275,8 +275,7 @@ public final class Identities {
         double seconds = (timeMs - track.timeMs) * 1e-3;
         return track.hasIdentity()
                 // A backlog brings only the end of a long outage.
-                && (Blindness.holds(track, timeMs)
-                        || (track.mayHaveDrifted && !track.isFlying() && timeMs - track.timeMs > Blindness.DOUBTFUL_MS))
+                && (Blindness.holds(track, timeMs) || (track.mayHaveDrifted && !track.isFlying()))
                 && (track.mayHaveDrifted || Tuning.OFF_COURSE_SHARE * track.speedMps() * seconds > UNSEEN_M);
     }
 
