@@ -79,7 +79,7 @@ public final class Heard implements Sink {
         /** As a burst of its own. */
         public void receive(int sender, long arrivalMs, String text) throws IOException {
             byte[] bytes = text.getBytes(UTF_8);
-            decoding.beginBurst(arrivalMs - 60_000);
+            decoding.sender().beginBurst(arrivalMs - 60_000);
             decoding.setArrival(arrivalMs);
             datagrams.decode(
                     sender,
@@ -88,7 +88,8 @@ public final class Heard implements Sink {
                     0,
                     bytes.length,
                     () -> "");
-            decoding.endBurst();
+            decoding.sender().endBurst();
+            decoding.release(true);
         }
     }
 

@@ -191,7 +191,7 @@ public final class SbsDecoder extends LineDecoder {
                 || timeMs < arrivalMs - LONGEST_BACKLOG_MS) {
             timeMs = Units.nearest(arrivalMs, ownMs, ZONE_STEP_MS);
             Long zoneMs = ZONE_OFFSETS_MS.ceiling(ownMs - arrivalMs - Units.MINUTE);
-            timeMs = out.isInBurst() && zoneMs != null ? ownMs - zoneMs : timeMs;
+            timeMs = out.sender().isInBurst() && zoneMs != null ? ownMs - zoneMs : timeMs;
             zoneOffsetMs = ownMs - timeMs;
         }
         lastMs = timeMs;

@@ -36,7 +36,7 @@ final class AisClock {
     /** A busy log's clock skips a silence once this many reports in a row have sailed through it. */
     private static final int WITNESSES = 3;
     /** Below this speed, a minute's run is lost in the positions' noise. */
-    private static final double SAILING_MPS = 1;
+    static final double SAILING_MPS = 1;
 
     private static final double POSITION_NOISE_M = 15;
     private static final long LONGEST_RUN_MS = 30 * Units.MINUTE;

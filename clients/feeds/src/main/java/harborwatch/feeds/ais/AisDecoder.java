@@ -116,7 +116,7 @@ public final class AisDecoder extends LineDecoder {
             awaitsPart = onAisSentence(bytes, start, star);
         } else {
             readSuffix(bytes, star, to);
-            envelope.resume(false);
+            resume(false);
             if (isOfType(bytes, start, star, "DSC,") || isOfType(bytes, start, star, "DSE,")) {
                 onSelectiveCall(bytes, start, star);
             } else {
@@ -124,6 +124,13 @@ public final class AisDecoder extends LineDecoder {
             }
         }
         envelope.clear(awaitsPart);
+    }
+
+    private void resume(boolean isLaterPart) {
+        envelope.resume(isLaterPart);
+        if (envelope.timeMs() == NO_TIME) {
+            out.onSource(envelope.source());
+        }
     }
 
     private static boolean isOfType(byte[] bytes, int start, int star, String type) {
@@ -182,7 +189,7 @@ public final class AisDecoder extends LineDecoder {
         }
         int total = bytes[at] - '0';
         int number = bytes[at + 2] - '0';
-        envelope.resume(number > 1);
+        resume(number > 1);
         long receivedMs = receivedMs();
         if (number < 1 || number > total || total > 9) {
             skip(MALFORMED);

@@ -7,6 +7,7 @@ import harborwatch.feeds.decode.Bits;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Decoding.Sensor;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Sender;
 import harborwatch.feeds.decode.Sighting;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
@@ -70,6 +71,9 @@ final class AisMessages {
     /** A message that waits for the log's first date, or for the end of its burst. */
     private record Undated(AisClock.Fix fix, LongConsumer onDated) {}
 
+    /** One sender's delay, and what its burst has brought so far. */
+    private record Link(Sender sender, LinkClock clock, List<Undated> burst, List<LinkClock.Arrival> arrivals) {}
+
     private final Decoding out;
     private final Supplier<String> place;
     private final AisClock clock = new AisClock();
@@ -77,9 +81,7 @@ final class AisMessages {
     private final Outlines outlines = new Outlines();
     private final ShipSignals signals;
     private final List<Undated> undated = new ArrayList<>();
-    private final LinkClock link = new LinkClock(this::lastSighting);
-    private final List<Undated> burst = new ArrayList<>();
-    private final List<LinkClock.Arrival> arrivals = new ArrayList<>();
+    private final Map<Sender, Link> links = new Recent<>(4096);
     /** When each ship's last text or selective call on each link was dated. */
     private final Map<String, Long> lastWordsMs = new Recent<>(10_000);
     /** Of the first call in a log that has no date yet, or -1. */
@@ -201,10 +203,10 @@ final class AisMessages {
         if (receivedMs != NO_TIME && byArrival) {
             if (isText(bits)) {
                 onWord(mmsi(bits), receivedMs, undated(bits, source).onDated);
-            } else if (out.isInBurst()) {
+            } else if (out.sender().isInBurst()) {
                 hold(undated(bits, source), receivedMs);
             } else {
-                onDated(bits, source, link.date(new LinkClock.Arrival(fix(bits), receivedMs)), place);
+                onDated(bits, source, dateLive(fix(bits), receivedMs), place);
             }
         } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
@@ -224,21 +226,35 @@ final class AisMessages {
             lastWordsMs.put(speaker, saidMs);
             onDated.accept(saidMs);
         };
-        if (out.isInBurst()) {
+        if (out.sender().isInBurst()) {
             hold(new Undated(unplaced(mmsi), inOrder), arrivalMs);
         } else {
-            inOrder.accept(link.date(new LinkClock.Arrival(unplaced(mmsi), arrivalMs)));
+            inOrder.accept(dateLive(unplaced(mmsi), arrivalMs));
         }
     }
 
+    private Link link() {
+        return links.computeIfAbsent(
+                out.sender(),
+                sender -> new Link(sender, new LinkClock(this::lastSighting), new ArrayList<>(), new ArrayList<>()));
+    }
+
+    private long dateLive(AisClock.Fix fix, long arrivalMs) {
+        Link link = link();
+        long timeMs = link.clock.date(new LinkClock.Arrival(fix, arrivalMs));
+        link.sender.setDraining(link.clock.isDraining());
+        return timeMs;
+    }
+
     private void hold(Undated message, long arrivalMs) {
-        if (burst.isEmpty()) {
-            out.atEndOfBurst(this::dateBurst);
+        Link link = link();
+        if (link.burst.isEmpty()) {
+            link.sender.atEndOfBurst(() -> dateBurst(link));
         }
-        burst.add(message);
-        arrivals.add(new LinkClock.Arrival(message.fix, arrivalMs));
-        if (burst.size() == MAX_BURST) {
-            dateBurst();
+        link.burst.add(message);
+        link.arrivals.add(new LinkClock.Arrival(message.fix, arrivalMs));
+        if (link.burst.size() == MAX_BURST) {
+            dateBurst(link);
         }
     }
 
@@ -246,14 +262,15 @@ final class AisMessages {
         return out.signals().lastSighting(AisValues.identity(mmsi));
     }
 
-    private void dateBurst() {
-        if (!burst.isEmpty()) {
-            long[] times = link.dateBurst(arrivals, out.earliestMs());
+    private static void dateBurst(Link link) {
+        if (!link.burst.isEmpty()) {
+            long[] times = link.clock.dateBurst(link.arrivals, link.sender.earliestMs());
+            link.sender.setDraining(link.clock.isDraining());
             for (int i = 0; i < times.length; i++) {
-                burst.get(i).onDated.accept(times[i]);
+                link.burst.get(i).onDated.accept(times[i]);
             }
-            burst.clear();
-            arrivals.clear();
+            link.burst.clear();
+            link.arrivals.clear();
         }
     }
 

@@ -27,6 +27,10 @@ final class CsvNumbers {
         if (grouped.matches() && (Double.isNaN(value) || isNoDecimalMark(grouped.group(1), header, row))) {
             byte[] plain = cell.replace(grouped.group(1), "").getBytes(UTF_8);
             value = Ascii.decimal(plain, 0, plain.length);
+        } else if (grouped.matches() && column == Column.ALTITUDE && mayBeEither(grouped.group(1), header, row)) {
+            // In other columns, a thousand is too much to be meant.
+            out.assume("a height such as 12,500 is left out where the row's position does not show the decimal mark");
+            return Double.NaN;
         }
         if (Double.isNaN(value) && cell.chars().anyMatch(Character::isDigit)) {
             out.assume("cells under " + AisCsvDecoder.shown(header.heading(column))
@@ -35,9 +39,17 @@ final class CsvNumbers {
         return value;
     }
 
+    private static boolean mayBeEither(String mark, CsvColumns header, Fields row) {
+        return !positionIn(header, row).contains(mark) && (mark.equals(",") || header.separator() != ',');
+    }
+
+    private static String positionIn(CsvColumns header, Fields row) {
+        return row.text(header.field(Column.LAT)) + row.text(header.field(Column.LON));
+    }
+
     /** The row's position shows which mark the table has for decimals. */
     private static boolean isNoDecimalMark(String mark, CsvColumns header, Fields row) {
-        String position = row.text(header.field(Column.LAT)) + row.text(header.field(Column.LON));
+        String position = positionIn(header, row);
         return !position.contains(mark) && position.contains(mark.equals(",") ? "." : ",");
     }
 }

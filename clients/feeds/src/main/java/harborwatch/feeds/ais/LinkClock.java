@@ -52,6 +52,10 @@ final class LinkClock {
         this.elsewhere = elsewhere;
     }
 
+    boolean isDraining() {
+        return delayMs > 0;
+    }
+
     long date(Arrival arrival) {
         Fix fix = arrival.fix;
         long timeMs = AisClock.timeOfFix(fix.second(), arrival.atMs);

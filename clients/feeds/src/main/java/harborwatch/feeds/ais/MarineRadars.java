@@ -151,8 +151,9 @@ final class MarineRadars {
     }
 
     private Skip onHeading(Talker talker) {
-        platforms.headings.put(
-                talker, fields.text(2).equals("V") || Double.isNaN(direction(1)) ? null : direction(1), nowMs);
+        // THS marks a simulator's heading with S.
+        boolean isValid = !fields.text(2).equals("V") && !fields.text(2).equals("S") && !Double.isNaN(direction(1));
+        platforms.headings.put(talker, isValid ? direction(1) : null, nowMs);
         return AisDecoder.OTHER_SENTENCE;
     }
 

@@ -59,6 +59,7 @@ final class Platforms {
             free++;
         }
         if (free < all.size()) {
+            radar.continueFrom(all.get(free));
             radars.values().remove(all.set(free, radar));
         } else {
             all.add(radar);

@@ -14,6 +14,8 @@ final class RadarClock {
     /** A link that gains nothing in this time is not catching up. */
     private static final long PROGRESS_EVERY_MS = 10_000;
 
+    private static final long LEAST_GAIN_MS = 1_000;
+
     private long slowMs;
     private long lastMs = NO_TIME;
     private long lastTrueMs = NO_TIME;
@@ -23,9 +25,21 @@ final class RadarClock {
 
     private long gainedAtMs;
 
+    void continueFrom(RadarClock before) {
+        slowMs = before.slowMs;
+        lastMs = before.lastMs;
+        lastTrueMs = before.lastTrueMs;
+        delayMs = before.delayMs;
+        gainedAtMs = before.gainedAtMs;
+    }
+
+    boolean isKnown() {
+        return lastMs != NO_TIME;
+    }
+
     /** The last target of a first burst is the least delayed, and so shows the clock's error best. */
     void expect(long ofDayMs, long receivedMs) {
-        if (lastMs == NO_TIME) {
+        if (!isKnown()) {
             slowMs = errorAt(ofDayMs, receivedMs);
             lastMs = receivedMs - Units.DAY;
             lastTrueMs = lastMs;
@@ -79,7 +93,7 @@ final class RadarClock {
             return false;
         }
         boolean followsStall = receivedMs - lastTrueMs > Math.max(0, timeMs - lastMs) + JITTER_MS;
-        if (followsStall || lateMs < delayMs - JITTER_MS) {
+        if (followsStall || lateMs < delayMs - LEAST_GAIN_MS) {
             delayMs = lateMs;
             gainedAtMs = receivedMs;
         }

@@ -30,7 +30,7 @@ public final class RadarTargets {
     private static final long VELOCITY_LASTS_MS = 10_000;
 
     /** A number that leaps further is another target's. */
-    private static final double ONE_TARGET_M = 500;
+    static final double ONE_TARGET_M = 500;
 
     private static final int MOST_IN_A_BURST = 200_000;
 
@@ -44,7 +44,12 @@ public final class RadarTargets {
 
     /** {@code site} is the radar's, if that is known. */
     record Target(
-            int number, boolean isPolar, Site at, @Nullable Site site, float speedMps, float courseDeg) {}
+            int number, boolean isPolar, Site at, @Nullable Site site, float speedMps, float courseDeg) {
+        /** A round may have each number in both kinds of sentence. */
+        int key() {
+            return 2 * number + (isPolar ? 1 : 0);
+        }
+    }
 
     private record Dated(Target target, long timeMs) {
         boolean isOf(Target other, long otherMs, long withinMs) {
@@ -52,7 +57,7 @@ public final class RadarTargets {
         }
     }
 
-    private record Arrival(Target target, long ofDayMs, long atMs, String place) {}
+    record Arrival(Target target, long ofDayMs, long atMs, String place) {}
 
     final RadarClock clock = new RadarClock();
     long heardMs;
@@ -65,10 +70,19 @@ public final class RadarTargets {
     private final Map<Integer, Dated> reported = new HashMap<>();
     private final Map<Integer, Dated> velocities = new HashMap<>();
     private final List<Arrival> burst = new ArrayList<>();
+    private final RadarPace pace = new RadarPace();
+    private final Decoding.Holder holder = this::release;
+    private boolean wasDraining;
 
     RadarTargets(Decoding out, String name) {
         this.out = out;
         this.name = name;
+    }
+
+    /** What an earlier connection has shown of the radar tells a backlog on this one from a wrong clock. */
+    void continueFrom(RadarTargets before) {
+        clock.continueFrom(before.clock);
+        pace.continueFrom(before.pace);
     }
 
     String input() {
@@ -85,17 +99,37 @@ public final class RadarTargets {
 
     /** For a target on a live link. {@code ofDayMs} may be {@link Decoding#NO_TIME}. */
     void onArrival(Target target, long ofDayMs, Supplier<String> place) {
-        if (!out.isInBurst()) {
-            report(target, date(ofDayMs, out.arrivalMs()), place);
-            return;
-        }
-        if (burst.isEmpty()) {
-            out.atEndOfBurst(this::dateBurst);
+        if (release(false)) {
+            if (!out.sender().isInBurst() || (ofDayMs != NO_TIME && clock.isKnown())) {
+                pace.onLive(target, out.arrivalMs());
+                report(target, date(ofDayMs, out.arrivalMs()), place);
+                return;
+            }
+            pace.onSilenceUntil(out.arrivalMs());
+            out.hold(holder);
         }
         burst.add(new Arrival(target, ofDayMs, out.arrivalMs(), place.get()));
-        if (burst.size() == MOST_IN_A_BURST) {
-            dateBurst();
+        switch (burst.size() == MOST_IN_A_BURST ? RadarPace.Verdict.UNKNOWN : pace.judge(burst.getLast())) {
+            case NOT_YET -> {}
+            case DRAINING -> onDraining();
+            case LIVE -> dateBurst(wasDraining ? startOfLastRound() : 0);
+            case UNKNOWN -> dateBurst(startOfLastRound());
         }
+    }
+
+    /** A radar that waits for its antenna has caught up. True if nothing is held any more. */
+    private boolean release(boolean inputRests) {
+        if (!burst.isEmpty() && (inputRests || Math.abs(out.arrivalMs() - burst.getLast().atMs) >= LEAST_TURN_MS)) {
+            dateBurst(wasDraining && out.isDisconnected() ? burst.size() : startOfLastRound());
+        }
+        return burst.isEmpty();
+    }
+
+    private void onDraining() {
+        wasDraining = true;
+        List<Arrival> old = burst.subList(0, startOfLastRound());
+        old.stream().filter(each -> each.ofDayMs == NO_TIME).forEach(each -> out.skip(HELD_UP, each::place));
+        old.removeIf(each -> each.ofDayMs == NO_TIME);
     }
 
     private long date(long ofDayMs, long arrivalMs) {
@@ -105,21 +139,25 @@ public final class RadarTargets {
                 : timeMs - Math.floorMod(timeMs, Observations.ARRIVAL_STEP_MS);
     }
 
-    private void dateBurst() {
-        Set<List<Object>> inLastRound = new HashSet<>();
-        int lastRound = burst.size();
-        for (Arrival each : burst.reversed()) {
-            if (!inLastRound.add(List.of(each.target.number, each.target.isPolar))) {
-                break;
-            }
-            lastRound--;
-            if (each.ofDayMs != NO_TIME) {
-                clock.expect(each.ofDayMs, each.atMs);
-            }
+    private int startOfLastRound() {
+        Set<Integer> inRound = new HashSet<>();
+        int start = burst.size();
+        while (start > 0 && inRound.add(burst.get(start - 1).target.key())) {
+            start--;
         }
+        return start;
+    }
+
+    /** Those before {@code firstNew} were held up. */
+    private void dateBurst(int firstNew) {
+        burst.reversed().stream()
+                .filter(each -> each.ofDayMs != NO_TIME)
+                .findFirst()
+                .ifPresent(last -> clock.expect(last.ofDayMs, last.atMs));
+        wasDraining = false;
         for (int i = 0; i < burst.size(); i++) {
             Arrival each = burst.get(i);
-            if (each.ofDayMs == NO_TIME && i < lastRound) {
+            if (each.ofDayMs == NO_TIME && i < firstNew) {
                 out.skip(HELD_UP, each::place);
             } else {
                 report(each.target, date(each.ofDayMs, each.atMs), each::place);

@@ -31,8 +31,8 @@ public final class RelayedAis {
         boolean isOld = nowMs - track.time >= Units.MINUTE;
         boolean isCoasting = (track.flags & TrackRows.FLAG_COASTING) != 0;
         // A plotter dates a position by its arrival. But a search for a casualty starts where it was last heard.
-        boolean isCarried = isCoasting && !track.inDistress;
-        boolean hasMotion = !(isCoasting && track.inDistress && isOld);
+        boolean isCarried = (isCoasting || (isOld && !Double.isNaN(courseDeg))) && !track.inDistress;
+        boolean hasMotion = !(track.inDistress && isOld);
         double lat = track.latE7 / 1e7;
         double lon = track.lonE7 / 1e7;
         if (isCarried && !Double.isNaN(courseDeg)) {

@@ -12,10 +12,9 @@ import harborwatch.model.Voyage;
 import harborwatch.model.alert.Signal;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -52,6 +51,12 @@ public final class Decoding {
         boolean passesInSilence() throws IOException;
     }
 
+    /** Holds messages beyond a burst, for as long as they keep coming. */
+    public interface Holder {
+        /** True if it holds nothing any more, as it must if the whole input rests. */
+        boolean release(boolean inputRests);
+    }
+
     private final DecodeOptions options;
     private final LocalDate assumedDate;
     private final Sink sink;
@@ -62,9 +67,9 @@ public final class Decoding {
     private final Observations batch = new Observations();
     private final Map<String, Sensor> sensors = new HashMap<>();
     private final Set<String> assumptions = Collections.newSetFromMap(new Recent<>(10_000));
-    private final List<Runnable> atEndOfBurst = new ArrayList<>();
+    private final Set<Holder> holders = new LinkedHashSet<>();
     private long arrivalMs = NO_TIME;
-    private long burstSinceMs = NO_TIME;
+    private Sender sender = new Sender();
     private volatile boolean isDisconnected;
     private String link = "";
     private Pause pause = () -> false;
@@ -129,30 +134,31 @@ public final class Decoding {
         return pause.passesInSilence();
     }
 
-    /** What is read from now on came after a silence on a live link, and may have been held up since that began. */
-    public void beginBurst(long silentSinceMs) {
-        burstSinceMs = silentSinceMs;
+    /** That of the message now being read. */
+    public Sender sender() {
+        return sender;
     }
 
-    public boolean isInBurst() {
-        return burstSinceMs != NO_TIME;
+    public void setSender(Sender next) {
+        sender = next;
     }
 
-    /** In a burst, the earliest time at which the bytes now being read can have been sent. */
-    public long earliestMs() {
-        return burstSinceMs;
+    /** The message now being read names its source, as behind a multiplexer, or else {@code source} is empty. */
+    public void onSource(String source) {
+        sink.onSource(source);
     }
 
-    /** For a decoder that holds a burst's messages until it has seen them all. */
-    public void atEndOfBurst(Runnable release) {
-        atEndOfBurst.add(release);
+    public void hold(Holder holder) {
+        holders.add(holder);
     }
 
-    public void endBurst() {
-        atEndOfBurst.forEach(Runnable::run);
-        atEndOfBurst.clear();
+    public boolean isHolding() {
+        return !holders.isEmpty();
+    }
+
+    public void release(boolean inputRests) {
+        holders.removeIf(holder -> holder.release(inputRests));
         flush();
-        burstSinceMs = NO_TIME;
     }
 
     /** Who sent the bytes now being read, as in "10.0.0.7:14550"; empty for a file. */
@@ -160,8 +166,8 @@ public final class Decoding {
         return link;
     }
 
-    public void setLink(String sender) {
-        link = sender;
+    public void setLink(String next) {
+        link = next;
     }
 
     /** The midnight before a recording that has no dates. {@code lack} tells the user why it is needed. */

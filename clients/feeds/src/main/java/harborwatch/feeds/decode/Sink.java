@@ -17,6 +17,9 @@ public interface Sink {
         onName(name);
     }
 
+    /** As {@link Decoding#onSource}. */
+    default void onSource(String source) {}
+
     default void onAid(Aid aid) {}
 
     /** For word on distress that is no observation. False unless there is a cluster to take it. */

@@ -170,7 +170,7 @@ final class RemoteIds {
         long ofHourMs = isStated ? Math.round(secondOfHour * 1000.0) : 0;
         if (receivedMs != NO_TIME) {
             // Transmitters without a clock send zero for ever.
-            long earliestMs = out.isInBurst() ? out.earliestMs() : receivedMs;
+            long earliestMs = out.sender().isInBurst() ? out.sender().earliestMs() : receivedMs;
             return ofHourMs == 0 ? receivedMs : clocks.timeOf(drone, ofHourMs, earliestMs, receivedMs);
         }
         if (lastMs == NO_TIME) {

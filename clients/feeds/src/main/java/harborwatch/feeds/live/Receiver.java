@@ -6,6 +6,8 @@ import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.Aid;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Sender;
 import harborwatch.feeds.decode.Sink;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
@@ -22,6 +24,9 @@ import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decodes one connection or UDP socket into a feed, dating what arrives by the feed's clock. What comes first, or after a
- * silence, may have been held up on the way. It is gathered as a burst, and dated when that ends.
+ * Decodes one connection or UDP socket into a feed, dating what arrives by the feed's clock. What a sender sends first, or
+ * after a silence, may have been held up on the way. It is gathered as a burst, and dated when that ends.
  */
 final class Receiver implements Sink {
     private static final Logger log = LoggerFactory.getLogger(Receiver.class);
@@ -39,8 +44,8 @@ final class Receiver implements Sink {
     /** A burst ends with a pause this long. */
     private static final int PAUSE_MS = 100;
 
-    /** Long enough for a lost packet, with the rest of a line, to be sent again. */
-    private static final int LINE_END_WAIT_MS = 300;
+    /** Long enough for a lost packet to be sent again, and for a line to pass at 4,800 baud. */
+    private static final int REST_MS = 300;
 
     private static final int POLL_MS = 5;
     private static final long LONGEST_BURST_MS = 1_000;
@@ -54,11 +59,13 @@ final class Receiver implements Sink {
     private final String origin;
     private final @Nullable Format named;
     private final Decoding decoding;
-    private final Backlog backlog = new Backlog();
+    private final Set<Flow> inBurst = new LinkedHashSet<>();
+    private final Map<Source, Flow> sources = new Recent<>(4096);
     private @Nullable Format format;
-    private long lastArrivalMs;
-    private long burstFromMs;
-    private boolean foundBacklog;
+    /** That of the bytes now being read. */
+    private Flow arriving;
+
+    private record Source(Flow carrier, String name) {}
 
     Receiver(Feed feed, String input, String origin, @Nullable Format named, DecodeOptions options) {
         this.feed = feed;
@@ -66,7 +73,7 @@ final class Receiver implements Sink {
         this.named = named;
         this.decoding = new Decoding(
                 options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), feed.shared(), input, this);
-        lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
+        arriving = new Flow();
     }
 
     /** {@code link} is as {@link Decoding#link} gives it. */
@@ -74,30 +81,30 @@ final class Receiver implements Sink {
         decoding.setLink(link);
         decoding.setPause(() -> {
             passOn();
-            return pauses(in, LINE_END_WAIT_MS);
+            return pauses(in, REST_MS);
         });
-        var arriving = new FilterInputStream(in) {
+        var watched = new FilterInputStream(in) {
             @Override
             public int read(byte[] into, int offset, int length) throws IOException {
                 // The read may wait for long, and what came before must not wait with it.
                 passOn();
-                if (decoding.isInBurst() && pauses(in, PAUSE_MS)) {
-                    endBurst(true);
+                while (patienceMs() > 0 && pauses(in, patienceMs())) {
+                    onPause();
                 }
                 int read = super.read(into, offset, length);
-                onArrival();
+                onArrival(arriving);
                 return read;
             }
         };
         decoding.setArrival(feed.clock().millis());
         try {
-            AnyFormat.decode(arriving, named, decoding, format -> {
+            AnyFormat.decode(watched, named, decoding, format -> {
                 log.info("receiving from={} format={}", origin, format);
                 onFormat(format);
             });
         } finally {
             decoding.disconnect();
-            endBurst(true);
+            releaseAll();
         }
     }
 
@@ -106,23 +113,24 @@ final class Receiver implements Sink {
         try {
             receive(socket);
         } finally {
-            endBurst(true);
+            releaseAll();
         }
     }
 
     private void receive(DatagramSocket socket) throws IOException {
         var datagrams = new Datagrams(decoding, named, this::onFormat);
         var packet = new DatagramPacket(new byte[MAX_DATAGRAM_BYTES], MAX_DATAGRAM_BYTES);
+        var senders = new UdpSenders<>(Flow::new);
         while (true) {
             packet.setLength(MAX_DATAGRAM_BYTES);
-            socket.setSoTimeout(decoding.isInBurst() ? PAUSE_MS : 0);
+            socket.setSoTimeout(patienceMs());
             try {
                 socket.receive(packet);
             } catch (SocketTimeoutException e) {
-                endBurst(true);
+                onPause();
                 continue;
             }
-            onArrival();
+            onArrival(senders.ofDatagramFrom((InetSocketAddress) packet.getSocketAddress()));
             long flow = (long) packet.getAddress().hashCode() << 16 | packet.getPort();
             datagrams.decode(
                     flow,
@@ -137,8 +145,8 @@ final class Receiver implements Sink {
 
     @Override
     public void onObservations(Observations batch) {
-        if (decoding.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
-            backlog.add(decoding.link(), batch);
+        if (arriving.sender.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
+            arriving.backlog.add(decoding.link(), batch);
         } else if (format == Format.OBSERVATIONS) {
             feed.submit(batch, true);
         } else {
@@ -154,6 +162,17 @@ final class Receiver implements Sink {
     @Override
     public void onName(Name name, long heardMs) {
         feed.submit(name, heardMs == Decoding.NO_TIME ? decoding.arrivalMs() : heardMs);
+    }
+
+    @Override
+    public void onSource(String source) {
+        // When the whole link was held up, its sources together tell more than each alone.
+        if (source.isEmpty() || arriving.sender.mayBeBehind()) {
+            decoding.setSender(arriving.sender);
+        } else {
+            sources.computeIfAbsent(new Source(arriving, source), _ -> new Flow())
+                    .onArrival();
+        }
     }
 
     @Override
@@ -186,47 +205,101 @@ final class Receiver implements Sink {
         format = next;
     }
 
-    private void onArrival() {
-        long nowMs = feed.clock().millis();
-        if (nowMs - lastArrivalMs >= SILENCE_MS) {
-            endBurst(true);
-            beginBurst(lastArrivalMs, nowMs);
-        }
-        lastArrivalMs = nowMs;
-        decoding.setArrival(nowMs);
+    private void onArrival(Flow flow) {
+        decoding.setArrival(feed.clock().millis());
+        arriving = flow;
+        flow.onArrival();
     }
 
     private void passOn() {
         decoding.flush();
-        if (decoding.isInBurst() && Math.abs(lastArrivalMs - burstFromMs) >= LONGEST_BURST_MS) {
-            long sinceMs = decoding.earliestMs();
-            endBurst(false);
-            if (foundBacklog) {
-                beginBurst(sinceMs, lastArrivalMs);
-            }
+        if (!inBurst.isEmpty()) {
+            List.copyOf(inBurst).forEach(Flow::endBurstIfDue);
+        }
+        if (decoding.isHolding()) {
+            takeHeld(() -> decoding.release(false));
         }
     }
 
-    private void beginBurst(long silentSinceMs, long nowMs) {
-        burstFromMs = nowMs;
-        decoding.beginBurst(silentSinceMs);
+    /** How long the whole input must pause for something to be let go, or zero if nothing waits. */
+    private int patienceMs() {
+        return !inBurst.isEmpty() ? PAUSE_MS : decoding.isHolding() ? REST_MS : 0;
     }
 
-    private void endBurst(boolean caughtUp) {
-        foundBacklog = false;
-        if (!backlog.isEmpty()) {
-            feed.submit(backlog.release(burstFromMs, caughtUp, this::refuse), false);
+    private void onPause() {
+        if (inBurst.isEmpty()) {
+            takeHeld(() -> decoding.release(true));
+        } else {
+            List.copyOf(inBurst).forEach(flow -> flow.endBurst(true));
         }
-        // What a decoder still holds is AIS, whose reports get numbers here.
+    }
+
+    private void releaseAll() {
+        decoding.flush();
+        while (patienceMs() > 0) {
+            onPause();
+        }
+    }
+
+    /** What a decoder holds is NMEA, whose reports get numbers here. */
+    private void takeHeld(Runnable release) {
         Format reading = format;
         format = Format.AIS;
-        decoding.endBurst();
+        release.run();
+        decoding.flush();
         format = reading;
     }
 
-    private void refuse(Observations rows, int row) {
-        foundBacklog = true;
-        feed.refuse("late", "it was held up on the way from " + origin + ", and has no time of its own", rows, row);
+    /** What comes from one sender. */
+    private final class Flow {
+        final Sender sender = new Sender();
+        final Backlog backlog = new Backlog();
+        private long lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
+        private long burstFromMs;
+        private boolean foundBacklog;
+
+        void onArrival() {
+            long silentSinceMs = lastArrivalMs;
+            lastArrivalMs = decoding.arrivalMs();
+            if (lastArrivalMs - silentSinceMs >= SILENCE_MS) {
+                endBurst(true);
+                beginBurst(silentSinceMs);
+            }
+            decoding.setSender(sender);
+        }
+
+        void endBurstIfDue() {
+            if (Math.abs(decoding.arrivalMs() - lastArrivalMs) >= REST_MS) {
+                endBurst(true);
+            } else if (Math.abs(lastArrivalMs - burstFromMs) >= LONGEST_BURST_MS) {
+                long sinceMs = sender.earliestMs();
+                endBurst(false);
+                if (foundBacklog) {
+                    beginBurst(sinceMs);
+                }
+            }
+        }
+
+        void endBurst(boolean caughtUp) {
+            foundBacklog = false;
+            if (!backlog.isEmpty()) {
+                feed.submit(backlog.release(burstFromMs, caughtUp, this::refuse), false);
+            }
+            if (inBurst.remove(this)) {
+                takeHeld(sender::endBurst);
+            }
+        }
+
+        private void beginBurst(long silentSinceMs) {
+            burstFromMs = lastArrivalMs;
+            sender.beginBurst(silentSinceMs);
+            inBurst.add(this);
+        }
+
+        private void refuse(Observations rows, int row) {
+            foundBacklog = true;
+            feed.refuse("late", "it was held up on the way from " + origin + ", and has no time of its own", rows, row);
+        }
     }
 
     private static boolean pauses(InputStream in, int forMs) throws IOException {

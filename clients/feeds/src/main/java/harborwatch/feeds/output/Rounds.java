@@ -1,8 +1,10 @@
 package harborwatch.feeds.output;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import harborwatch.client.Follower;
 import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
 import harborwatch.client.ViewListener;
 import harborwatch.feeds.live.Outlet;
 import harborwatch.model.Bbox;
@@ -13,7 +15,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends all of an area's tracks again and again, so that a receiver may connect at any time. See journal/nmea-output.md. */
 public final class Rounds implements ViewListener {
@@ -22,16 +29,23 @@ public final class Rounds implements ViewListener {
         List<byte[]> round(List<Track> tracks, List<Integer> staleShards, long nowMs);
     }
 
+    private static final Logger log = LoggerFactory.getLogger(Rounds.class);
+    private static final long RETRY_MS = 200;
+
     private final long intervalMs;
     private final Format format;
     private final Outlet outlet;
-    private final Stopwatch running = Stopwatch.createStarted();
+    private final Stopwatch running;
+    private final Set<Integer> shardsSeen = new TreeSet<>();
+    private PictureAge age = new PictureAge(0);
+    private CompletableFuture<Void> leaving = new CompletableFuture<>();
     private long dueAtElapsedMs;
 
     /** The cluster's time when this began. The tracks are dated by that, and this machine's clock may be wrong. */
     private long originMs;
 
-    Rounds(Duration interval, Format format, Outlet outlet) {
+    Rounds(Duration interval, Format format, Outlet outlet, Ticker ticker) {
+        running = Stopwatch.createStarted(ticker);
         intervalMs = interval.toMillis();
         this.format = format;
         this.outlet = outlet;
@@ -40,13 +54,29 @@ public final class Rounds implements ViewListener {
     /** Runs until it is interrupted, the cluster refuses it, or the outlet cannot listen. */
     public static void run(HarborClient client, Bbox box, Duration interval, Format format, Outlet outlet)
             throws IOException, InterruptedException {
-        try (Follower view = client.view(box, new Rounds(interval, format, outlet))) {
-            view.done().get();
-        } catch (ExecutionException e) {
-            Throwable cause =
-                    e.getCause() instanceof UncheckedIOException unchecked ? unchecked.getCause() : e.getCause();
-            throw cause instanceof IOException failure ? failure : new IOException(cause);
+        var rounds = new Rounds(interval, format, outlet, Ticker.systemTicker());
+        for (boolean isFirst = true; ; isFirst = false) {
+            CompletableFuture<Void> isBehind = rounds.beginView();
+            try (Follower view = client.view(box, rounds)) {
+                CompletableFuture.anyOf(view.done(), isBehind).get();
+            } catch (ExecutionException e) {
+                Throwable cause =
+                        e.getCause() instanceof UncheckedIOException unchecked ? unchecked.getCause() : e.getCause();
+                throw cause instanceof IOException failure ? failure : new IOException(cause);
+            } catch (IOException e) {
+                if (isFirst || e instanceof RefusedException) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_MS);
+            }
         }
+    }
+
+    /** It completes if the view falls behind. A new one is rid of the old frames that wait in the link. */
+    CompletableFuture<Void> beginView() {
+        age = new PictureAge(running.elapsed().toMillis());
+        leaving = new CompletableFuture<>();
+        return leaving;
     }
 
     static List<byte[]> spell(Format format, Collection<Track> tracks, List<Integer> staleShards, long nowMs) {
@@ -64,16 +94,28 @@ public final class Rounds implements ViewListener {
     @Override
     public void onFrame(ViewReader view, ViewReader.Frame frame, int bytes) {
         long elapsedMs = running.elapsed().toMillis();
-        if (frame.hasPicture() && elapsedMs >= dueAtElapsedMs) {
+        if (!frame.hasPicture() || leaving.isDone()) {
+            return;
+        }
+        // A frame has the time of its stalest shard, which stands still while that is away.
+        long frameMs = frame.staleShards().isEmpty()
+                ? frame.logTime()
+                : view.tracks().stream().mapToLong(track -> track.time).reduce(frame.logTime(), Math::max);
+        PictureAge.Verdict verdict = age.judge(frameMs, elapsedMs);
+        if (verdict == PictureAge.Verdict.BEHIND) {
+            if (frame.staleShards().isEmpty()) {
+                log.warn("picture-behind detail=\"asking for it anew; if the link is narrow, choose a smaller box\"");
+            }
+            leaving.complete(null);
+        } else if (elapsedMs >= dueAtElapsedMs) {
             dueAtElapsedMs = elapsedMs + intervalMs;
-            // A frame has the time of its stalest shard, which stands still while that is away.
-            long nowMs = frame.staleShards().isEmpty()
-                    ? frame.logTime()
-                    : view.tracks().stream()
-                            .mapToLong(track -> track.time)
-                            .reduce(Math.max(frame.logTime(), originMs + elapsedMs), Math::max);
+            boolean isPresent = verdict == PictureAge.Verdict.PRESENT;
+            long nowMs = isPresent && frame.staleShards().isEmpty() ? frameMs : Math.max(frameMs, originMs + elapsedMs);
             originMs = nowMs - elapsedMs;
-            outlet.sendRound(spell(format, view.tracks(), frame.staleShards(), nowMs));
+            view.tracks().forEach(track -> shardsSeen.add(track.shard));
+            shardsSeen.addAll(frame.staleShards());
+            outlet.sendRound(
+                    spell(format, view.tracks(), isPresent ? frame.staleShards() : List.copyOf(shardsSeen), nowMs));
         }
     }
 }

@@ -149,6 +149,18 @@ final class AisCsvDecoderTest {
     }
 
     @Test
+    void aHeightThatMayBeThousandsOrDecimalsIsLeftOut() {
+        Heard heard = Heard.in("""
+                time,icao,lat,lon,Altitude (ft)
+                1710504000,4b1805,39,23,"12,500"
+                1710504000,4b1805,39,23,12.500
+                """);
+
+        assertThat(heard.rows.altM).startsWith(Float.NaN, 3.81f);
+        assertThat(heard.assumptions).anyMatch(said -> said.contains("decimal mark"));
+    }
+
+    @Test
     void theHourThatIsRepeatedKeepsItsOrderWithPackedTimes() {
         var athens = new DecodeOptions(null, null, ZoneId.of("Europe/Athens"), null, Map.of());
         long[] times = Heard.in(athens, """

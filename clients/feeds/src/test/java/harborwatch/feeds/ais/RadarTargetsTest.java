@@ -102,6 +102,17 @@ final class RadarTargetsTest {
     }
 
     @Test
+    void aSimulatedHeadingIsNotBelieved() {
+        String relative = EAST.replace("90.0,T", "30.0,R");
+
+        assertThat(in(FIX, "HETHS,60.0,A", relative).times()).hasSize(1);
+        assertThat(in(FIX, "HETHS,60.0,S", relative).damage())
+                .singleElement()
+                .asString()
+                .contains("heading");
+    }
+
+    @Test
     void sentencesWithAnyFieldsCostOnlyThemselves() {
         var random = new Random(1);
         List<String> junk = List.of("", "-1", "1e99", "99999999999999999999", "NaN", "R", "\"", "0.0.", "359.99");

@@ -2,28 +2,38 @@ package harborwatch.feeds.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.client.HarborClient;
 import harborwatch.feeds.Heard;
 import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Degrees;
 import harborwatch.model.Verdict;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import net.sf.geographiclib.Geodesic;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +46,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class BacklogTest {
     private static final double SPEED_MPS = 10;
     private static final long STALL_FROM_MS = 10_000;
+    private static final String HEADING = "$" + AisSentences.withChecksum("HEHDT,60.0,T") + "\r\n";
+    private static final Site RADAR = new Site(39, 23, 0);
+    private static final DecodeOptions OPTIONS =
+            new DecodeOptions(null, null, null, null, Map.of(DecodeOptions.ANY_RADAR, RADAR));
 
     @AutoClose
     private final FakeNode node = new FakeNode();
@@ -239,6 +253,115 @@ final class BacklogTest {
         assertTrueTimes(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"127.0.0.3, false", "127.0.0.2, false", "127.0.0.3, true", "127.0.0.2, true"})
+    void aBacklogKeepsItsTimesBesideAnotherSenderToThePort(String otherHost, boolean changesPorts) throws Exception {
+        try (var port = new Port()) {
+            for (int at = 0; at < 100_000; at += 200) {
+                port.add(at, new InetSocketAddress(otherHost, 1), HEADING);
+                var sender = new InetSocketAddress("127.0.0.2", changesPorts ? 2 + at / 200 : 2);
+                port.add(stalled(at), sender, ais(1 + at / 200 % 10, at / 1000 * 1000L, at));
+            }
+            run(port::readInto);
+        }
+
+        assertTrueTimes(500);
+    }
+
+    @Test
+    void aBacklogWithNoTimesIsRefusedBesideAnotherSenderToThePort() throws Exception {
+        try (var port = new Port()) {
+            for (long at = 0; at < 100_000; at += 1_000) {
+                port.add(at, new InetSocketAddress("127.0.0.3", 1), sbs(1, at, ","));
+                port.add(stalled(at), new InetSocketAddress("127.0.0.2", 1), sbs(2, at, ","));
+            }
+            run(port::readInto);
+        }
+
+        assertTrueTimes(125);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "50, false"})
+    void aBacklogKeepsItsTimesBehindAMultiplexer(int sources, boolean anotherGoesOn) throws Exception {
+        for (int at = 0; at < 100_000; at += 1_000) {
+            link.add(anotherGoesOn ? at : stalled(at), AisSentences.tagBlock("s:gyro") + HEADING);
+            link.add(stalled(at), AisSentences.tagBlock("s:r" + at / 1000 % sources) + ais(1 + at / 1000 % 80, at, at));
+        }
+        run();
+
+        assertTrueTimes(100);
+    }
+
+    private static long stalled(long atMs) {
+        return atMs < STALL_FROM_MS ? atMs : Math.max(atMs, 85_000);
+    }
+
+    /** A line takes 16 ms at 38,400 baud, and 130 ms at 4,800. */
+    @ParameterizedTest(name = "timed {0}, {1} ms a line, {2}")
+    @CsvSource({
+        "true, 16, reconnects",
+        "true, 130, reconnects",
+        "true, 16, begins",
+        "true, 130, begins",
+        "true, 200, stalls",
+        "false, 16, stalls",
+        "false, 16, reconnects",
+        "false, 130, stalls",
+        "false, 16, begins",
+        "false, 130, begins",
+    })
+    void aRadarsBacklogOnANarrowLinkIsNotDatedNow(boolean isTimed, int lineMs, String connection) throws Exception {
+        long sentMs = 0;
+        for (long at = connection.equals("begins") ? STALL_FROM_MS : 0; at < 500_000; at += 2_500) {
+            sentMs = Math.max(sentMs, stalled(at));
+            for (int boat = 1; boat <= 10; boat++) {
+                sentMs += lineMs;
+                link.add(sentMs, target(boat, at, isTimed));
+            }
+        }
+        if (connection.equals("reconnects")) {
+            link.add(20_000, "");
+            run();
+        } else {
+            runAsDatagrams();
+        }
+
+        assertThat(node.timeByLatitude).hasSizeGreaterThan(isTimed ? 1_950 : 1_300);
+        assertRadarsTrueTimes();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aRadarThatNeverPausesHasNoBacklog(boolean isTimed) throws Exception {
+        for (int at = 0; at < 30_000; at += 250) {
+            link.add(at, target(1 + at / 250 % 10, at, isTimed));
+        }
+        runAsDatagrams();
+
+        assertThat(node.timeByLatitude).hasSize(120);
+        assertRadarsTrueTimes();
+    }
+
+    /** Boats sail north from the radar, 10 km apart. */
+    private static String target(int boat, long atMs, boolean isTimed) {
+        var format = DateTimeFormatter.ofPattern("HHmmss.SS").withZone(ZoneOffset.UTC);
+        String body = String.format(
+                Locale.ROOT,
+                "RATTM,%d,%.3f,0.0,T,36.0,0.0,T,,,K,,T,,%s,A",
+                boat,
+                10 * boat + SPEED_MPS * atMs / 1e6,
+                isTimed ? format.format(Instant.ofEpochMilli(Heard.NOON + atMs)) : "");
+        return "$" + AisSentences.withChecksum(body) + "\r\n";
+    }
+
+    private void assertRadarsTrueTimes() {
+        assertThat(node.timeByLatitude).allSatisfy((latE7, timeMs) -> {
+            double rangeM = Geodesic.WGS84.Inverse(RADAR.lat(), RADAR.lon(), Degrees.fromE7(latE7), RADAR.lon()).s12;
+            assertThat((timeMs - Heard.NOON) / 1000.0).isCloseTo(Math.round(rangeM) % 10_000 / SPEED_MPS, within(3.0));
+        });
+    }
+
     private static String sbs(int craft, long atMs, String dateAndTime) {
         return String.format(
                 Locale.ROOT,
@@ -264,16 +387,27 @@ final class BacklogTest {
     }
 
     private void run() throws Exception {
+        Feed.Input connection = new LiveInputs(null, OPTIONS).stream("link", link);
+        run(feed -> {
+            while (!link.pieces.isEmpty()) {
+                connection.run(feed);
+            }
+        });
+    }
+
+    private void runAsDatagrams() throws Exception {
+        try (var port = new Port()) {
+            link.pieces.forEach(
+                    (atMs, text) -> port.add(atMs - Heard.NOON, new InetSocketAddress("127.0.0.2", 1), text));
+            run(port::readInto);
+        }
+    }
+
+    private void run(Feed.Input input) throws Exception {
         try (var client = new HarborClient(List.of(node.address()), "token");
                 var feed = new Feed(
                         client, spool, "link", () -> Instant.ofEpochMilli(link.nowMs), new SplittableRandom(1))) {
-            Feed.Input connection = new LiveInputs(null, DecodeOptions.NONE).stream("link", link);
-            Feed.Input reconnecting = _ -> {
-                while (!link.pieces.isEmpty()) {
-                    connection.run(feed);
-                }
-            };
-            feed.run(List.of(reconnecting));
+            feed.run(List.of(input));
         }
     }
 
@@ -291,6 +425,45 @@ final class BacklogTest {
 
     private static double lat(int craft, long atMs) {
         return craft + SPEED_MPS * atMs / 1000 / Units.DEGREE_OF_LATITUDE;
+    }
+
+    /** Gives each datagram at its time. */
+    private final class Port extends DatagramSocket {
+        private record Datagram(long atMs, InetSocketAddress sender, String text) {}
+
+        private final List<Datagram> due = new ArrayList<>();
+
+        Port() throws IOException {
+            super((InetSocketAddress) null);
+        }
+
+        void add(long atMs, InetSocketAddress sender, String text) {
+            due.add(new Datagram(Heard.NOON + atMs, sender, text));
+        }
+
+        void readInto(Feed feed) {
+            due.sort(Comparator.comparingLong(Datagram::atMs));
+            var receiver = new Receiver(feed, "port", "port", null, OPTIONS);
+            assertThatThrownBy(() -> receiver.readDatagrams(this)).isInstanceOf(EOFException.class);
+        }
+
+        @Override
+        public void receive(DatagramPacket packet) throws IOException {
+            if (due.isEmpty()) {
+                throw new EOFException();
+            }
+            long timeoutAtMs = link.nowMs + getSoTimeout();
+            if (getSoTimeout() > 0 && due.getFirst().atMs > timeoutAtMs) {
+                link.nowMs = timeoutAtMs;
+                throw new SocketTimeoutException();
+            }
+            Datagram next = due.removeFirst();
+            link.nowMs = next.atMs;
+            byte[] bytes = next.text.getBytes(UTF_8);
+            System.arraycopy(bytes, 0, packet.getData(), 0, bytes.length);
+            packet.setLength(bytes.length);
+            packet.setSocketAddress(next.sender);
+        }
     }
 
     /** Gives each piece at its time, which the feed's clock then shows. An empty one ends a connection. */

@@ -3,6 +3,7 @@ package harborwatch.feeds.output;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import harborwatch.feeds.ais.RelayedAis;
 import harborwatch.feeds.live.Endpoint;
 import harborwatch.feeds.live.Outlet;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -49,12 +52,68 @@ final class NmeaRelayTest {
                         times.add(nowMs);
                         return List.of();
                     },
-                    outlet);
+                    outlet,
+                    Ticker.systemTicker());
             rounds.onFrame(new ViewReader(), new ViewReader.Frame(true, NOW, List.of(), List.of()), 0);
             rounds.onFrame(new ViewReader(), new ViewReader.Frame(true, NOW - 600_000, List.of(1), List.of()), 0);
         }
 
         assertThat(times).hasSize(2).allMatch(time -> time >= NOW && time < NOW + 60_000);
+    }
+
+    @Test
+    void aViewThatFallsBehindIsLeftAndOneThatBeginsLateRaisesTheAlarm() throws IOException {
+        var elapsedS = new AtomicLong();
+        var agesS = new ArrayList<Long>();
+        var alarms = new ArrayList<Long>();
+        try (var receiver = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                var outlet = new Outlet(Endpoint.parse("udp://127.0.0.1:" + receiver.getLocalPort()))) {
+            var rounds = new Rounds(
+                    Duration.ZERO,
+                    (_, stale, nowMs) -> {
+                        (stale.isEmpty() ? agesS : alarms).add(elapsedS.get() - (nowMs - NOW) / 1000);
+                        return List.of();
+                    },
+                    outlet,
+                    new Ticker() {
+                        @Override
+                        public long read() {
+                            return TimeUnit.SECONDS.toNanos(elapsedS.get());
+                        }
+                    });
+            var first = rounds.beginView();
+            rounds.onFrame(new ViewReader(), new ViewReader.Frame(true, NOW, List.of(1), List.of()), 0);
+            for (int second = 0; second < 30; second++, elapsedS.addAndGet(3)) {
+                rounds.onFrame(new ViewReader(), frameOf(second), 0);
+            }
+            assertThat(first).isDone();
+            assertThat(agesS).containsExactly(0L, 2L, 4L, 6L, 8L, 10L);
+
+            var next = rounds.beginView();
+            alarms.clear();
+            elapsedS.set(105);
+            for (int second = 90; second < 104; second += 2, elapsedS.incrementAndGet()) {
+                rounds.onFrame(new ViewReader(), frameOf(second), 0);
+            }
+            assertThat(next).isNotDone();
+            assertThat(alarms).hasSize(5);
+            assertThat(agesS).hasSize(8).endsWith(10L, 9L);
+        }
+    }
+
+    private static ViewReader.Frame frameOf(int second) {
+        return new ViewReader.Frame(true, NOW + 1000L * second, List.of(), List.of());
+    }
+
+    @Test
+    void aShipThatSeldomReportsIsCarriedOnAsACoastingOneIs() {
+        Track ship = track(1, "mmsi:240000001");
+        ship.time = NOW - 170_000;
+        ship.northMps = 6;
+        String seldom = TrackSentences.position(240000001, ship, NOW);
+        ship.flags |= TrackRows.FLAG_COASTING;
+
+        assertThat(seldom).isEqualTo(TrackSentences.position(240000001, ship, NOW));
     }
 
     @Test
