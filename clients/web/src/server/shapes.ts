@@ -129,6 +129,8 @@ export interface AlertList extends AlertCursor {
   alerts: Alert[];
   /** Of the missing shards. They may be old. */
   last_known?: Alert[];
+  /** Of a period: the times whose alerts may be lost. */
+  gaps?: Span[];
 }
 
 export type TrailPoint = [

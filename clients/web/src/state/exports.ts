@@ -85,8 +85,13 @@ async function saveObservations(wanted: Period): Promise<string> {
   if ('problem' in outcome) throw new Error(outcome.problem);
   const { file, lines, fromMs, toMs, keptFromMs } = outcome;
   // The cluster does not say whether it ever had earlier ones.
-  const kept =
+  const lost = outcome.gaps.filter(({ from, to }) => track !== '' || (from <= wanted.toMs && to >= wanted.fromMs));
+  const since =
     keptFromMs > (track ? 0 : wanted.fromMs) ? ` All observations since ${dateText(keptFromMs)} are kept.` : '';
+  const kept =
+    lost.length === 0
+      ? since
+      : ` Some were lost ${lost.map(({ from, to }) => `from ${dateText(from)} to ${dateText(to)}`).join(' and ')}.${since.replace('All', 'All other')}`;
   const others = track ? ' Reports of the same object that went to another track are not included.' : '';
   if (lines === 0)
     throw new Error(`No observation is kept ${track ? 'of this track' : 'for this area and period'}.${kept}`);

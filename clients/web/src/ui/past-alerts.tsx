@@ -33,7 +33,7 @@ export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
   };
   return (
     <>
-      {Boolean(problem ?? reply?.missing_shards?.length) && (
+      {[problem, reply?.missing_shards?.length, reply?.gaps?.length].some(Boolean) && (
         <p class="problem">Some alerts of this period may be missing.</p>
       )}
       {reply && alerts.length > 0 && (

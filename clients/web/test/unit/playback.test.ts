@@ -3,6 +3,7 @@ import { lonOf } from '../../src/geo/mercator';
 import type { Excerpt } from '../../src/playback/excerpt';
 import { exportTracks } from '../../src/playback/export';
 import { fetchExcerpt, fetchRecording } from '../../src/playback/history';
+import { fetchObservations } from '../../src/playback/observations';
 import { Recording } from '../../src/playback/recording';
 import type { History, RecordedTrack, TrailPoint } from '../../src/server/shapes';
 
@@ -167,4 +168,10 @@ test('GeoJSON has a line for each track, or a point for a single position', asyn
       { properties: { coordTimes: ['1970-01-01T00:00:05.000Z'] }, geometry: { type: 'Point', coordinates: [6, -39] } },
     ],
   });
+});
+
+test('an export of observations has the gaps that the cluster states', async () => {
+  const page = JSON.stringify({ oldest: 10_001, gaps: [span(0, 10), span(20, 40)] });
+  const { gaps } = await fetchObservations(() => Promise.resolve(page), '');
+  expect(gaps).toEqual([span(20, 40)]);
 });

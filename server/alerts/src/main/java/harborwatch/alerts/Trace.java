@@ -145,6 +145,9 @@ final class Trace {
     /** With the track gone, only the alert says where the craft was last. */
     void loseTrack() {
         if (tracked != null && tracked.timeMs() > placeMs) {
+            if (of.alert.place != null && !isBorrowed) {
+                OtherPlaces.add(of.alert.otherPlaces, of.alert.place);
+            }
             of.alert.place = tracked.place();
             placeMs = tracked.timeMs();
         }

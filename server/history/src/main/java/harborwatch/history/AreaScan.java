@@ -177,7 +177,7 @@ final class AreaScan {
     private boolean isAwaited(long id, long minute) {
         Presence presence = presences.get(id);
         return presence != null
-                && presence.latestTime() <= question.to()
+                && presence.latestPointTime() <= question.to()
                 && Minute.of(presence.latestTime() + Crossing.LONGEST_MS) >= minute;
     }
 

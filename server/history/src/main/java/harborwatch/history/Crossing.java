@@ -5,7 +5,7 @@ import harborwatch.model.Bbox;
 import java.util.Optional;
 
 /**
- * The straight way between two successive points of a track, which begins outside a box and passes through it.
+ * The straight way between two successive points of a track, which takes it through a box where no screen shows it.
  *
  * @param inside when the track was in the box, at a steady speed
  */
@@ -28,9 +28,14 @@ public record Crossing(Period inside, Point start, Point end) {
         }
     }
 
+    /** Only if it begins outside. */
     static Optional<Crossing> of(Point start, Point end, Bbox box) {
+        return start.isIn(box) ? Optional.empty() : within(start, end, box);
+    }
+
+    static Optional<Crossing> within(Point start, Point end, Bbox box) {
         long gapMs = end.time() - start.time();
-        if (gapMs <= 0 || gapMs > LONGEST_MS || box.contains(start.latE6() * 10, start.lonE6() * 10)) {
+        if (gapMs <= 0 || gapMs > LONGEST_MS) {
             return Optional.empty();
         }
         double halfHeight = ((double) box.northE7() - box.southE7()) / 2;

@@ -102,8 +102,11 @@ final class Presence {
     /** Of the last point that it was given, or of a later phase, as when a shard has adopted the track. */
     long latestTime() {
         return Math.max(
-                latest == null ? 0 : latest.time(),
-                phases.isEmpty() ? 0 : phases.getLast().since());
+                latestPointTime(), phases.isEmpty() ? 0 : phases.getLast().since());
+    }
+
+    long latestPointTime() {
+        return latest == null ? 0 : latest.time();
     }
 
     /** Screens had the reports between two points that are so close in time, and saw the track leave on its way. */
@@ -220,7 +223,26 @@ final class Presence {
             }
             before = before == null || next.last > before.last ? next : before;
         }
-        return crossings;
+        return crossings.isEmpty() && showings(span).isEmpty()
+                ? hiddenLeg(box, span, path).stream().toList()
+                : crossings;
+    }
+
+    /** The way on from a point in the box, of a track that left the screens before the span and was heard again. */
+    private Optional<Crossing> hiddenLeg(Bbox box, Period span, List<Point> path) {
+        if (path.isEmpty()
+                || path.getFirst().time() >= span.from()
+                || phaseAt(path.getFirst().time()).filter(Phase::isOnScreen).isEmpty()) {
+            return Optional.empty();
+        }
+        Point start = path.getFirst();
+        return runs(path).stream()
+                .flatMap(List::stream)
+                .filter(point -> point.time() > start.time())
+                .findFirst()
+                .filter(end -> end.time() - start.time() > UNBROKEN_MS)
+                .flatMap(end -> Crossing.within(start, end, box))
+                .filter(leg -> leg.inside().overlaps(span));
     }
 
     /**

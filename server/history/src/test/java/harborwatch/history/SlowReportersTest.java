@@ -66,7 +66,7 @@ final class SlowReportersTest {
         }
     }
 
-    /** It turns at each report, and changes shard at the middle meridian. */
+    /** It turns at each report, and changes shard at the middle meridian. Every other one leaves the screens in its longer silences. */
     private static final class Ship {
         private final long id;
         private final Random random;
@@ -84,6 +84,9 @@ final class SlowReportersTest {
         }
 
         void live(int second, OneNode node) {
+            if (id % 2 == 0 && second < nextSecond && !reports.isEmpty() && second == reports.lastKey() + 210) {
+                var _ = publish(node.shards.get(shard).updates, Status.TENTATIVE, 0);
+            }
             if (second != nextSecond) {
                 return;
             }
@@ -99,23 +102,24 @@ final class SlowReportersTest {
             for (int owner :
                     IntStream.of(shard, here.eastM < 0 ? 0 : 1).distinct().toArray()) {
                 TrackRows rows = node.shards.get(owner).updates;
-                int row = rows.add(id);
-                rows.setHead(
-                        row,
-                        ++version,
-                        Status.LIVE,
-                        Kind.VESSEL,
-                        TrackRows.FLAG_WAS_SHOWN | (owner == shard ? 0 : TrackRows.FLAG_HANDED_OVER));
-                rows.setPosition(
-                        row,
-                        START + 1_000L * second,
-                        Degrees.toE7(39 + here.northM / NORTH_M),
-                        Degrees.toE7(23 + here.eastM / EAST_M),
-                        5,
-                        Float.NaN);
+                int row = publish(rows, Status.LIVE, owner == shard ? 0 : TrackRows.FLAG_HANDED_OVER);
                 rows.setVelocity(row, (float) eastMps, (float) northMps);
                 shard = owner;
             }
+        }
+
+        private int publish(TrackRows rows, Status status, int flags) {
+            Place here = reports.lastEntry().getValue();
+            int row = rows.add(id);
+            rows.setHead(row, ++version, status, Kind.VESSEL, TrackRows.FLAG_WAS_SHOWN | flags);
+            rows.setPosition(
+                    row,
+                    START + 1_000L * reports.lastKey(),
+                    Degrees.toE7(39 + here.northM / NORTH_M),
+                    Degrees.toE7(23 + here.eastM / EAST_M),
+                    5,
+                    Float.NaN);
+            return row;
         }
 
         boolean isIn(Bbox box, int second) {

@@ -37,7 +37,7 @@ public record NoteEndpoints(
     public static final String TABLE = "notes";
 
     private static final int MOST = 500;
-    private static final int USUAL_S = 86_400;
+    public static final int USUAL_S = 86_400;
     private static final int LONGEST_S = 30 * USUAL_S;
 
     /** Its {@code heir} is the track that has had the reports of its own since a supervisor merged or ended that. */

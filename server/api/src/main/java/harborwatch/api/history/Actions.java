@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -27,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 /** What people did to an incident's alerts and tracks. What an alert does not remember comes from the audit log. */
 final class Actions {
     private static final Pattern ON_ALERTS = Pattern.compile("POST /v1/alerts(?:/(\\p{XDigit}+))?/?(?:\\?.*)?");
-    private static final Pattern NOTE = Pattern.compile("POST /v1/tracks/(\\p{XDigit}+)/notes\\b.*");
+    private static final Pattern NOTE = Pattern.compile("POST /v1/tracks/(\\p{XDigit}{1,16})/notes\\b.*");
 
     /** The last three are as in the request. */
     record Action(
@@ -69,6 +70,7 @@ final class Actions {
                 .toList();
         Set<String> keptIds = kept.stream().map(Note::note).collect(Collectors.toSet());
         Stream<Action> logged = deeds.stream()
+                .filter(deed -> Objects.equals(deed.status(), 200))
                 .flatMap(this::in)
                 .filter(done -> done.track == null
                         || done.text == null
@@ -84,10 +86,26 @@ final class Actions {
                 .toList();
     }
 
-    Stream<Action> in(Deed deed) {
-        if (!Objects.equals(deed.status(), 200)) {
-            return Stream.empty();
-        }
+    boolean concerns(Deed deed) {
+        return (Objects.equals(deed.status(), 200) || isInDoubt(deed))
+                && in(deed).findAny().isPresent();
+    }
+
+    /** It may have been done. A status is saved after the answer, so a kill can lose it. */
+    static boolean isInDoubt(Deed deed) {
+        return deed.status() == null || deed.status() >= 500;
+    }
+
+    static OptionalLong notedTrack(Deed deed) {
+        Matcher note = NOTE.matcher(deed.request());
+        return note.matches() ? OptionalLong.of(TrackRows.parseId(note.group(1))) : OptionalLong.empty();
+    }
+
+    static boolean noteLasts(Deed deed, long until) {
+        return deed.time() + 1_000L * bodyOf(deed).path("for_s").intValue(NoteEndpoints.USUAL_S) >= until;
+    }
+
+    private Stream<Action> in(Deed deed) {
         JsonNode body = bodyOf(deed);
         Function<String, @Nullable String> field = name -> body.path(name).stringValue(null);
         String action = body.path("action").stringValue("");
@@ -156,6 +174,6 @@ final class Actions {
     }
 
     private static boolean isAmong(LongSet ids, @Nullable String id) {
-        return id != null && ids.contains(TrackRows.parseId(id));
+        return id != null && id.matches("\\p{XDigit}{1,16}") && ids.contains(TrackRows.parseId(id));
     }
 }

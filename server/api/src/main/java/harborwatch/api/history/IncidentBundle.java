@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.Resources;
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
@@ -74,6 +75,11 @@ public final class IncidentBundle {
 
         /** The wanted ones of those that were open in it. */
         Alerts alerts(Period span, Predicate<Alert> isWanted, int limit);
+
+        /** Whether a track's last identity is one of some. */
+        default boolean mayHaveBorne(long track, Set<String> identities) {
+            return false;
+        }
 
         /** Only a cluster has any. */
         default Entered entered(Period span, Predicate<Deed> isWanted) {
@@ -168,16 +174,31 @@ public final class IncidentBundle {
                                 .orElse(null)))
                 .toList();
         var wanted = new Actions(alerts, tracks, identities);
-        // A shelving from before the period can last into it.
+        // A shelving or a note from before the period can last into it.
+        long shelvedFrom = span.from() - 1_000L * AlertCommand.LONGEST_SHELVING_S;
         Entered entered = source.entered(
-                new Period(Math.max(0, span.from() - 1_000L * AlertCommand.LONGEST_SHELVING_S), span.to()),
-                deed -> wanted.in(deed).findAny().isPresent());
-        actions = wanted.among(
+                new Period(Math.max(0, span.from() - 1_000L * NoteEndpoints.USUAL_S), span.to()),
+                deed -> Actions.notedTrack(deed).isPresent()
+                        ? Actions.noteLasts(deed, span.from())
+                        : deed.time() >= shelvedFrom && wanted.concerns(deed));
+        LongSet noted = new LongOpenHashSet(tracks);
+        entered.deeds.stream()
+                .flatMapToLong(deed -> Actions.notedTrack(deed).stream())
+                .distinct()
+                .filter(track -> !tracks.contains(track) && source.mayHaveBorne(track, identities))
+                .forEach(noted::add);
+        var all = new Actions(alerts, noted, identities);
+        actions = all.among(
                 entered.deeds,
                 entered.notes.stream()
                         .filter(note -> span.overlaps(new Period(note.time(), note.until())))
                         .toList());
-        actionGaps = within(entered.gaps);
+        actionGaps = within(Stream.concat(
+                        entered.gaps.stream(),
+                        entered.deeds.stream()
+                                .filter(deed -> Actions.isInDoubt(deed) && all.concerns(deed))
+                                .map(deed -> new Period(deed.time(), Math.max(deed.time(), span.from()))))
+                .toList());
         alerts.stream()
                 .flatMap(alert -> Stream.ofNullable(alert.zone()))
                 .distinct()
@@ -252,6 +273,7 @@ public final class IncidentBundle {
         Place place = alert.place();
         return place == null
                 || extent.box().contains(place.latE7(), place.lonE7())
+                || alert.otherPlaces().stream().anyMatch(extent.box()::intersects)
                 || tracks.contains(alert.track())
                 || tracks.contains(alert.otherTrack());
     }

@@ -35,6 +35,8 @@ import java.io.OutputStream;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -122,6 +124,18 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
                         .toList(),
                 NoteEndpoints.allIn(holds.registry()).toList(),
                 zone -> ZoneEndpoints.nameOf(holds.registry(), zone));
+    }
+
+    /** A note too many is better than no bundle while the archive is away. */
+    @Override
+    public boolean mayHaveBorne(long track, Set<String> identities) {
+        return !identities.isEmpty()
+                && history.trail(track, OptionalLong.empty(), OptionalLong.empty())
+                        .handle((trail, failure) -> failure != null
+                                || trail.map(found -> found.track().identity())
+                                        .filter(identities::contains)
+                                        .isPresent())
+                        .join();
     }
 
     private void export(RoutingContext request) {

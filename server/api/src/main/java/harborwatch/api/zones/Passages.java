@@ -75,7 +75,7 @@ record Passages(Shape shape, double overMps, double underMps) {
         }
     }
 
-    /** As in a playback, a track was there by its last position for as long as that was shown, or on its way to the next. */
+    /** As in a playback, a track was on its way to its next position, or with none soon, at its last for as long as that was shown. */
     private Optional<Passage> from(Point point, @Nullable Point next, Search search) {
         Period span = search.span;
         if (point.time() > span.to() || (next != null && next.time() <= span.from())) {
@@ -83,10 +83,12 @@ record Passages(Shape shape, double overMps, double underMps) {
         }
         boolean isShown =
                 span.contains(point.time()) || search.shown.stream().anyMatch(period -> period.contains(span.from()));
-        if (isShown && isInside(point, search.box)) {
-            long time = Math.max(span.from(), point.time());
-            return Optional.of(search.passage(point.at(time), time, point.speedMps()))
-                    .filter(this::isWanted);
+        long time = Math.max(span.from(), point.time());
+        Point then = next == null || time == point.time() || next.time() - point.time() > Crossing.LONGEST_MS
+                ? point.at(time)
+                : point.onWayTo(next, time);
+        if (isShown && isInside(point, search.box) && isInside(then, search.box)) {
+            return Optional.of(search.passage(then, time, point.speedMps())).filter(this::isWanted);
         }
         if (next == null
                 || next.time() - point.time() > Crossing.LONGEST_MS

@@ -201,7 +201,7 @@ paths:
                               type: array
                               items: {$ref: '#/components/schemas/Period'}
                             crossings:
-                              description: When it passed through the box between two points, and left no point there in the period.
+                              description: When its way between two points was in the box, though no point showed it there in the period.
                               type: array
                               items:
                                 type: object

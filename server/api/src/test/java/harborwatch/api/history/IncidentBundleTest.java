@@ -24,6 +24,7 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -112,6 +113,58 @@ class IncidentBundleTest implements IncidentBundle.Source {
                 .hasSize(1);
     }
 
+    @Test
+    void aCallThatHasSinceComeFromElsewhereIsThere() throws IOException {
+        var alert = new AlertDraft(1, Cause.DISTRESS, Priority.EMERGENCY, FROM, new Alert.Origin(0, 1, FROM));
+        alert.place = new Place(Degrees.toE7(2), 0, 5);
+        alert.otherPlaces.add(Bbox.ofDegrees(0, 0, 0, 0));
+        open.add(alert.toAlert());
+        assertThat(linesOf("alerts.jsonl")).hasSize(1);
+    }
+
+    @Test
+    void aCorrectionOfUnknownOutcomeIsAGap() throws IOException {
+        deeds.add(new Deed(
+                "", FROM + 5, "t", "Ada", "f", "POST /v1/corrections", "{\"action\":\"end\",\"track\":\"7\"}", null));
+        assertThat(String.join("", linesOf("incident.json"))).containsPattern("action_gaps[^]]*" + (FROM + 5));
+        assertThat(linesOf("actions.jsonl")).noneMatch(line -> line.contains("end"));
+    }
+
+    @Test
+    void aRemovedNoteIsThereIfItsShipHadItByHerIdentityOrFromTheDayBefore() throws IOException {
+        noteHoursBefore(20, "7", "{'text':'gone since'}");
+        noteHoursBefore(20, "7", "{'text':'gone before','for_s':60}");
+        noteHoursBefore(1, "6", "{'text':'gone, of her last track'}");
+        noteHoursBefore(1, "5", "{'text':'gone, of another ship'}");
+        assertThat(linesOf("actions.jsonl").toString())
+                .contains("gone since", "her last")
+                .doesNotContain("gone before", "another");
+    }
+
+    @Test
+    @KnownBug("incident-lacks-old-removed-note")
+    void soIsOneFromTheWeekBefore() throws IOException {
+        noteHoursBefore(100, "7", "{'text':'gone since','for_s':999999}");
+        assertThat(linesOf("actions.jsonl").toString()).contains("gone since");
+    }
+
+    private void noteHoursBefore(int hours, String track, String body) {
+        deeds.add(new Deed(
+                "",
+                FROM - hours * 3_600_000L,
+                "t",
+                "Ada",
+                "f",
+                "POST /v1/tracks/" + track + "/notes",
+                body.replace('\'', '"'),
+                200));
+    }
+
+    @Override
+    public boolean mayHaveBorne(long track, Set<String> identities) {
+        return track == 6;
+    }
+
     private void log(String request, String body, int status) {
         deeds.add(new Deed("", FROM + deeds.size(), "t", "Ada", "f", request, body.replace('\'', '"'), status));
     }
@@ -119,7 +172,10 @@ class IncidentBundleTest implements IncidentBundle.Source {
     @Override
     public IncidentBundle.Entered entered(Period span, Predicate<Deed> isWanted) {
         return new IncidentBundle.Entered(
-                deeds.stream().filter(isWanted).toList(),
+                deeds.stream()
+                        .filter(deed -> span.contains(deed.time()))
+                        .filter(isWanted)
+                        .toList(),
                 List.of(),
                 List.of(new Note(
                         NoteEndpoints.idOf("7", "Ada", "kept"), "7", null, "Ada", FROM - 1, NOW, "kept", null)),

@@ -60,6 +60,15 @@ class PassagesTest {
     }
 
     @Test
+    void oneThatHadLeftOnItsWayDoesNotCount() {
+        List<Point> leaving = List.of(at(0, 0, 10), at(360, 0.004, 10));
+        assertThat(find(0, "\"radius_m\":100", leaving, new Period(200_000, 300_000)))
+                .isEmpty();
+        assertThat(find(0, "\"radius_m\":100", leaving, new Period(50_000, 300_000)))
+                .hasSize(1);
+    }
+
+    @Test
     void aClimbingCraftCountsByItsHeightWhereItCrossed() {
         List<List<Point>> climb = List.of(List.of(
                 new Point(0, 0, -10_000, 1_000, 0, 100, null), new Point(20_000, 0, 10_000, 1_000, 0, 500, null)));
