@@ -29,6 +29,11 @@ public final class Foresight {
     /** Under a clear sky, a plot is a flight's own even if a turn has put it a mile off. */
     private static final double MOST_BY_CHANCE = 0.04;
 
+    /** But a track that has lost its aircraft gets nothing else, and would live on such plots. */
+    private static final double MOST_BY_CHANCE_IF_LOST = 0.003;
+
+    private static final int YOUNG_HITS = 8;
+    private static final long SLOW_SCAN_MS = 5_000;
     private static final double CLEAR_PER_M2 = 2.5e-8;
 
     /** What a plot that was not foretold says of a flight that is in doubt, as log odds. */
@@ -57,16 +62,26 @@ public final class Foresight {
         double straysPerM2 = plot.chancePerM2();
         double byChance = Math.PI * (square(missM) + square(errorM)) * straysPerM2;
         boolean isBeyondChance = straysPerM2 < CLEAR_PER_M2 && byChance < MOST_BY_CHANCE && !contest.hadRivals();
-        boolean isBorneOut =
-                isBeyondChance || missM < MARGIN_M + ERRORS * errorM || track.unbrokenScans == UNBROKEN_SCANS;
+        boolean isOnCourse = missM < MARGIN_M + ERRORS * errorM;
+        boolean isBorneOut = isBeyondChance || isOnCourse || track.unbrokenScans == UNBROKEN_SCANS;
         if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || track.lastSensorKey == plot.sensor.key) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
+        }
+        if (!isOnCourse && byChance > MOST_BY_CHANCE_IF_LOST && mayBeLost(track, plot)) {
+            track.foresight = Math.min(track.foresight, TO_BE_LIVE - PER_PLOT);
         }
         if (isBeyondChance) {
             contest.evidence = Math.max(contest.evidence, -Math.log(byChance));
         } else if (!isBorneOut && track.wasEverLive && track.foresight == 0) {
             contest.evidence = Math.min(contest.evidence, AGAINST);
         }
+    }
+
+    /** True if a scan has just missed a flight, or its course is still a first guess. */
+    private static boolean mayBeLost(Track track, Report plot) {
+        long unseenMs = plot.timeMs - track.timeMs;
+        return unseenMs
+                > (track.hits < YOUNG_HITS ? SLOW_SCAN_MS : Math.max(UNTRIED_MS, 1.5 * plot.sensor.rhythm.periodMs()));
     }
 
     /** What a row keeps of this, in a byte that is zero for an untried track. */

@@ -39,12 +39,18 @@ class SkiesTest {
         assertThat(new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {913_008, 2_100_029, 2_100_102, 2_100_176})
+    void norOneThatHasLostItsAircraftAndFindsClutter(long seed) {
+        assertThat(new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice()).isEmpty();
+    }
+
     @KnownBug("stray-flight-lives-on-clutter")
     @Test
     void norOneThatOtherPlotsHaveLedMilesOff() {
-        assertThat(LongStream.of(1_300_009, 913_008))
+        assertThat(LongStream.concat(LongStream.of(2_100_104, 2_100_023), LongStream.range(2_100_200, 2_100_400)))
                 .allMatch(seed ->
-                        new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice().isEmpty());
+                        new SkyRun(1, false, Sort.MIXED).play(seed).liveTwice().isEmpty());
     }
 
     @KnownBug("aircraft-over-a-coast-seldom-live")
