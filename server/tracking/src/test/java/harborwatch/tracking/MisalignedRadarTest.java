@@ -170,10 +170,22 @@ final class MisalignedRadarTest {
         assertSixShipsAreLiveOnce(63, 156, 159, 247, 360);
     }
 
-    @KnownBug("misaligned-radar-over-few-ships")
     @Test
     void norDoesItWhereEachShardHasTooFewToAlignIt() {
         assertSixShipsAreLiveOnce(29, 47);
+    }
+
+    @ParameterizedTest(name = "{0} ships")
+    @ValueSource(ints = {1, 2, 3, 4})
+    void norOneAtAnchorAmongSoFewThatItIsNeverAligned(int count) {
+        for (int seed : new int[] {5, 17, 29}) {
+            launch(seed, count, 12, 2);
+
+            play(70, () -> sweep("radar", 1.5, true));
+
+            assertThat(longestDoubleMs).as("seed %d", seed).isLessThanOrEqualTo(10_000);
+            assertThat(shownInPlace()).isEqualTo(count);
+        }
     }
 
     private void assertSixShipsAreLiveOnce(int... seeds) {

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Casualties;
@@ -16,6 +17,7 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -38,7 +40,7 @@ final class Distinctness {
     private static final double LEFT_BEHIND_M = 600;
 
     /** A radar that is further off than so many of its errors is soon aligned. */
-    private static final double MISALIGNED_ERRORS = 10;
+    private static final double MISALIGNED_ERRORS = 14;
 
     private static final long ALIGNED_MS = 30_000;
 
@@ -85,7 +87,8 @@ final class Distinctness {
         if (track.isMoored() || track.isBeacon()) {
             return false;
         }
-        if (track.isUnconfirmed && isUnfed(track) && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS) {
+        boolean mayBeLeft = isUnfed(track) || tracks.holders.namesake(track) != null;
+        if (track.isUnconfirmed && mayBeLeft && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS) {
             // Only a report lifts the doubt, however far the two drift apart.
             doubt(track);
             return false;
@@ -118,7 +121,9 @@ final class Distinctness {
         if (track.isFlying()) {
             return track.hasIdentity() && !isUnfed(track) ? 0 : Search.WIDEST_M;
         }
-        double doubtedM = track.isUnconfirmed && track.isAtEase && track.mooring == null ? ENDS_M : 0;
+        double doubtedM = track.isUnconfirmed && track.isAtEase && track.mooring == null
+                ? Math.max(ENDS_M, MISALIGNED_ERRORS * track.lastErrorM)
+                : 0;
         return Math.max(isUnfed(track) ? LEFT_BEHIND_M : doubtedM, hasNoEcho(track) ? LAG_S * track.speedMps() : 0);
     }
 
@@ -126,11 +131,16 @@ final class Distinctness {
         return other != track
                 && other.isPublishedLive()
                 && !other.isMoored()
-                && track.isFlight() == other.isFlight()
+                && (track.isFlight() == other.isFlight() || flies(track) == flies(other))
                 && !other.isBeacon()
                 && (!track.differsInNatureFrom(other) || (!track.isFlight() && !isPastKnown()))
                 && !Casualties.areApart(track, other)
                 && (track.label == null || other.label == null);
+    }
+
+    /** An aircraft's track stands still while its velocity is unknown or misstated. */
+    private static boolean flies(Track track) {
+        return track.isFlight() || track.kind == Kind.AIRCRAFT;
     }
 
     /** Null unless the two are close, and the reports fail to show two objects. */
@@ -146,19 +156,34 @@ final class Distinctness {
         if (isLeftBehind(other, track)) {
             return other;
         }
-        if ((track.hasIdentity() && other.hasIdentity()) || (isPastKnown() && Encounters.wereApart(track, other))) {
+        if (track.hasIdentity() && other.hasIdentity()) {
+            return mayHaveMovedOn(track, other) ? track : mayHaveMovedOn(other, track) ? other : null;
+        }
+        if (isPastKnown() && Encounters.wereApart(track, other)) {
             return null;
         }
         boolean yields = track.hasIdentity() == other.hasIdentity() ? other.outranks(track) : other.hasIdentity();
         Track junior = yields ? track : other;
         Track senior = yields ? other : track;
-        if (track.isFlight()) {
+        if (track.isFlight() || other.isFlight()) {
             return !Pair.cross(senior, junior) && flyAsOne(senior, junior) ? junior : null;
         }
         if (takeTurns(senior, junior) || mayBeEnds(senior, junior)) {
             return junior;
         }
         return trails(senior, junior) || isMisledFrom(senior, junior) ? senior : null;
+    }
+
+    /** True if no scan sees a ship, and its identity has since been heard where it can have gone. */
+    private boolean mayHaveMovedOn(Track ship, Track namesake) {
+        Course last = ship.transponder.fix;
+        Course next = namesake.transponder.fix;
+        if (ship.identity != namesake.identity || last == null || next == null || ship.isSeenAt(next.timeMs())) {
+            return false;
+        }
+        long sinceMs = next.timeMs() - last.timeMs();
+        double reachM = Math.max(ship.speedMps(), namesake.speedMps()) * sinceMs * 1e-3;
+        return sinceMs > UNFED_MS && last.distanceTo(last.timeMs(), next.latE7(), next.lonE7()) < reachM;
     }
 
     /** At one place and height, and with one echo, two names do not show two craft. */
@@ -188,18 +213,26 @@ final class Distinctness {
                 && Hull.covers(ship, pair.gap, 1, Hull.isKnownLong(ship) || !ship.believesVelocities());
         boolean isPlaced = pair.gap.distanceSquared() < SHIPS_CLOSE_SQUARED || (isOnHull && Hull.hasAxis(ship));
         return (isPlaced || isOnHull || mayBeMisaligned(ship, other))
-                && isSeldom(scansOf(ship, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, Detections.SCANS_TO_PROVE)
+                && (isUnseenBeside(ship, other)
+                        || isSeldom(
+                                scansOf(ship, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, Detections.SCANS_TO_PROVE))
                 && (pair.isTouching() || !haveKeptCompany(ship, other))
-                && (!Pair.areKnownApart(ship, other) || (!isPastKnown() && pair.isTouching()))
+                && (!Pair.areKnownApart(ship, other)
+                        || (!isPastKnown() && pair.isTouching())
+                        || (isUnseenBeside(ship, other) && pair.isClose()))
                 // A double that may lie in any direction would put all the neighbours in doubt.
                 && (isPlaced || room.isClearAround(ship, Math.max(Hull.reachM(ship), pair.gap.length()), 1));
+    }
+
+    private static boolean isUnseenBeside(Track ship, Track echo) {
+        return ship.sight.count == 0 && echo.isSeenAt(echo.timeMs);
     }
 
     /** Call it with the pair set. */
     private boolean mayBeMisaligned(Track ship, Track echo) {
         return ship.hasIdentity()
                 && !ship.isSeenAt(echo.timeMs)
-                && ship.speedMps() > Motion.ANCHORED_MPS
+                && (ship.speedMps() > Motion.ANCHORED_MPS || ship.sight.count == 0)
                 && pair.gap.length() < MISALIGNED_ERRORS * echo.lastErrorM
                 && pair.moveAsOne()
                 && !(ship.sight.count == 0 && isPlacedRight(echo));

@@ -295,7 +295,24 @@ class BrokenWorldsTest {
                 "comes-and-goes craft-0 craft-1 craft-2 misses radar-0 radar-1 round-errors slow-link");
     }
 
-    @KnownBug("named-boat-live-twice")
+    @ParameterizedTest
+    @CsvSource({
+        "2101094,craft-2 radar-0 receiver-0 short-range slow-link thinned",
+        "2100406,antenna-offset craft-5 radar-0 receiver-0 slow-link"
+    })
+    void aSeldomHeardShipIsNotLiveBesideItsOwnEcho(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2100639,craft-1 lost-fixes no-velocity radar-1 receiver-0 speed-changes",
+        "2100828,craft-5 radar-0 receiver-1 round-errors speed-changes wrong-velocity"
+    })
+    void norIsAnAircraftBesideATrackOfItsOwnThatStandsStill(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @Test
     void aBoatThatSharesItsIdentityAndStatesAnOldVelocityIsLiveOnce() {
         assertFreeOf(
