@@ -26,6 +26,7 @@ public final class Balancer {
     private static final double STRAINED_BUSY_FRACTION = 0.6;
     private static final double EASY_BUSY_FRACTION = 0.4;
     private static final int STRAINED_ROUNDS = 3;
+    private static final long FALLING_BEHIND_MS = 500;
     private static final double STRAINED_OVER_MEAN = 1.2;
     private static final double UNEVEN_OVER_MEAN = 1.25;
     private static final double VERY_UNEVEN_OVER_MEAN = 1.5;
@@ -91,7 +92,9 @@ public final class Balancer {
             if (load != null) {
                 workers.add(report.shard());
                 int before = strainedRounds.getOrDefault(report.shard(), 0);
-                strainedRounds.put(report.shard(), load.busyFraction() > STRAINED_BUSY_FRACTION ? before + 1 : 0);
+                // A queue that is growing would reach its limit before the usual rounds had passed.
+                int rounds = before + (load.lagMs() > FALLING_BEHIND_MS ? STRAINED_ROUNDS : 1);
+                strainedRounds.put(report.shard(), load.busyFraction() > STRAINED_BUSY_FRACTION ? rounds : 0);
                 if (load.lagMs() > GroupReport.KEEPING_UP_MS) {
                     fullUntilMs.put(report.shard(), nowMs + SHOWS_WITHIN_MS);
                 }

@@ -98,6 +98,18 @@ class BalancerTest {
     }
 
     @Test
+    void aBusyWorkerIsRelievedAtOnceIfItFallsBehind() {
+        var random = new SplittableRandom(1);
+        assertThat(run(random, 1, 2_000_000, 0.5))
+                .as("for a burst that it keeps up with")
+                .isEmpty();
+
+        lagsMs = shard -> rates[shard] > WORKER_CAPACITY ? 700 : 0;
+
+        assertThat(run(random, 1, 2_000_000, 0.5)).isNotEmpty();
+    }
+
+    @Test
     void aWorkerWhoseAnswersAreLateGetsNoCellsHoweverIdleItsThreadIs() {
         lagsMs = shard -> shard % 2 == 0 ? 1_500 : 0;
         assertThat(run(new SplittableRandom(1), 15, 2_000_000, 0.5))

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,8 +50,11 @@ public final class Router {
 
     private static final long PATIENCE_MS = 4_000;
 
-    /** A calm worker takes rows however long they have waited, as after a takeover. If they waited for a strained one, this is their limit. */
+    /** A worker with no queue takes rows however long they have waited. If they waited for a strained one, this is their limit. */
     private static final long TIMELY_MS = 2_000;
+
+    private static final long TIMELY_IF_QUEUED_MS = 2_600;
+    private static final long PAUSE_MS = 700;
 
     private static final long RETRY_DECLINED_AFTER_MS = 20;
     private static final long TAKEOVER_MS = 800;
@@ -60,6 +64,8 @@ public final class Router {
     /** A part that is with a worker, or that waits for one if not {@code sent}. */
     private record Attempt(Part part, boolean sent, long epoch, long sinceMs) {}
 
+    private record Answering(long sinceMs, long untilMs) {}
+
     private final int node;
     private final Directory directory;
     private final Network network;
@@ -67,6 +73,7 @@ public final class Router {
     private final AtomicLong requestIds;
     private final Enquiries enquiries;
     private final RepeatFinder repeats;
+    private final Map<Integer, Answering> answering = new ConcurrentHashMap<>();
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
 
@@ -166,7 +173,7 @@ public final class Router {
         switch (reply) {
             case Told told -> enquiries.receive(told);
             case Answered answered ->
-                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered));
+                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered, hasQueued(attempt)));
             case Dropped dropped ->
                 end(
                         reply,
@@ -283,7 +290,17 @@ public final class Router {
         (isWithWorker ? wantCalmPoll : wantPoll).run();
     }
 
-    private void settle(Part part, Answered answered) {
+    /** To be asked with each answer. A worker that answered others throughout a long wait had a queue, and no pause. */
+    private boolean hasQueued(Attempt attempt) {
+        long now = nowMs();
+        Answering run = answering.merge(
+                attempt.part().shard(),
+                new Answering(now, now),
+                (last, fresh) -> now - last.untilMs() > PAUSE_MS ? fresh : new Answering(last.sinceMs(), now));
+        return now - Math.max(attempt.sinceMs(), run.sinceMs()) > PAUSE_MS;
+    }
+
+    private void settle(Part part, Answered answered, boolean hasQueued) {
         var refusals = new ArrayList<Refusal>();
         boolean mayBeForgotten = false;
         for (int i = 0; i < answered.rows().length; i++) {
@@ -301,8 +318,9 @@ public final class Router {
             return;
         }
         if (refusals.size() < answered.rows().length && part.observations().size() > 0) {
-            if (!answered.thinning().isEmpty()) {
-                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + TIMELY_MS - nowMs());
+            if (hasQueued || !answered.thinning().isEmpty()) {
+                long limitMs = answered.thinning().isEmpty() ? TIMELY_IF_QUEUED_MS : TIMELY_MS;
+                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + limitMs - nowMs());
             }
             start(part.request(), redirected(part, answered));
         }

@@ -81,6 +81,8 @@ final class CellMoves {
     List<CellMove> advance(Pending record, long nowMs) {
         var releasing = new ArrayList<CellMove>();
         int chunkBytes = 0;
+        // Each receipt takes several of a busy worker's long steps, so doubling would take seconds.
+        windowIds = record.hurriesMoves ? Math.max(windowIds, MOST_WINDOW_IDS / 2) : windowIds;
         int freeIds = freeIds(record.meetsFullLinks);
         for (Iterator<CellMove> each = moves.iterator(); each.hasNext(); ) {
             CellMove move = each.next();
@@ -103,6 +105,7 @@ final class CellMoves {
             }
         }
         windowIds = moves.isEmpty() ? LEAST_WINDOW_IDS : windowIds;
+        record.releasesCells = !releasing.isEmpty();
         return releasing;
     }
 

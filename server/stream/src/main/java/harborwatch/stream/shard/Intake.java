@@ -59,7 +59,7 @@ final class Intake {
     /** With no question for repeats. */
     private static final long FLOOD_OVER_AFTER_MS = 500;
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
-    private static final long LONGEST_MS = 2_600;
+    private static final long LONGEST_MS = Overdue.AFTER_MS;
     private static final long LONGEST_STRAINED_MS = 1_200;
     /** A row whose cell has moved, or whose track is a neighbour's, waits in the links' queues twice more. */
     private static final long LONGEST_ON_FULL_LINKS_MS = 1_700;
@@ -105,6 +105,8 @@ final class Intake {
     private final Transit transit = new Transit();
     private final Demand demand;
     private final NewCoast newCoast;
+    private final Respite respite = new Respite();
+    private final Overdue overdue;
     private final Supplier<TrackRows> committedTracks;
     private Familiar familiar = Familiar.NOTHING;
     private Plan plan = Plan.OPEN;
@@ -113,7 +115,7 @@ final class Intake {
     private boolean areDisksFull;
     private boolean isStrained;
     private long strainedAtMs;
-    /** Whether any queue is a new coast's, which begins no strain, and loses only the rows that are overdue. */
+    /** Whether any queue will end by itself, so that it begins no strain, and loses only the rows that are overdue. */
     private boolean isCatchingUp;
     /** As the strain began. With none, there is nothing that births could take time from, and they are not rationed. */
     private boolean hasKnownWater;
@@ -163,7 +165,8 @@ final class Intake {
     private double sharedCapacity;
 
     /** The successor of a worker that {@code wasStrained} starts so, and does not wait for a long queue to tell it. */
-    Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained) {
+    Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained, Overdue overdue) {
+        this.overdue = overdue;
         this.committedTracks = committedTracks;
         demand = new Demand(nowMs);
         newCoast = new NewCoast(committedTracks.get().size() == 0);
@@ -172,6 +175,8 @@ final class Intake {
         if (wasStrained) {
             beginStrain(0, nowMs);
             warmAtMs = nowMs;
+        } else if (!newCoast.isBeingFound(nowMs)) {
+            respite.begin(nowMs);
         }
     }
 
@@ -207,6 +212,16 @@ final class Intake {
     /** True if nothing is gained by waiting for more. After a very long step, its answers must not wait for another. */
     boolean hasFullStep() {
         return lastStepMs <= LONGEST_GAP_MS && (wantedRows >= stepRows || (backloggedMs > 0 && batches > 0));
+    }
+
+    /** Whether rows have lately had to wait for several steps. */
+    boolean isBehind() {
+        return backloggedMs > PLAN_EVERY_MS;
+    }
+
+    /** Many of the rows that wait are now another's, and cost nothing more. */
+    void onCellsReleased(long nowMs) {
+        respite.begin(nowMs);
     }
 
     boolean isStrained() {
@@ -258,6 +273,9 @@ final class Intake {
      */
     List<Slice> takeStep(boolean hasRoom, long aheadMs, long nowMs) {
         long pathMs = Math.min(aheadMs, LONGEST_GAP_MS);
+        if (nowMs - steppedAtMs > LONGEST_GAP_MS && longestWaitMs(nowMs) > LONGEST_GAP_MS) {
+            respite.onPauseOver(nowMs);
+        }
         if (nowMs - plannedAtMs >= PLAN_EVERY_MS) {
             replan(aheadMs, nowMs);
         }
@@ -402,8 +420,10 @@ final class Intake {
         double growth = (double) (waitMs - plannedWaitMs) / (double) (nowMs - plannedAtMs);
         waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
         plannedWaitMs = waitMs;
+        boolean isInHand = slowStepMs == 0 && (waitGrowth < 0 || waitMs + foreseenMs() <= COLD_WAIT_MS);
         isCatchingUp = !isStrained
-                && newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs);
+                && (newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs)
+                        || (!isFlood && !isDeliverySlow && respite.explainsQueue(isInHand, nowMs)));
         boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
@@ -501,7 +521,8 @@ final class Intake {
     private void serve(Queue queue, int untilWork, long longestWaitMs, List<Slice> slices, long nowMs) {
         while (!queue.batches.isEmpty() && stepWork < untilWork) {
             Batch first = queue.batches.element();
-            long leftMs = first.isExpired(nowMs) ? -1 : longestWaitMs - (nowMs - first.arrivedAtMs);
+            boolean isOver = first.isExpired(nowMs) || overdue.refuses(first, wantedRows - first.wantedRows, nowMs);
+            long leftMs = isOver ? -1 : longestWaitMs - (nowMs - first.arrivedAtMs);
             if (leftMs >= 0 && takenRows >= allowedRows) {
                 return;
             }

@@ -72,6 +72,11 @@ final class Pending {
     /** Reports are waiting for those links, so a move's bytes would be taken from theirs. */
     boolean holdsMovesBack;
 
+    /** Reports are waiting for the worker's time, which a move would free. */
+    boolean hurriesMoves;
+
+    boolean releasesCells;
+
     ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable

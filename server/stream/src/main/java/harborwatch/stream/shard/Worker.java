@@ -61,6 +61,9 @@ final class Worker {
     // Any node can supply them in a moment. If none does, reports matter more.
     private static final long LONGEST_WAIT_FOR_RULES_MS = 2_000;
 
+    private static final double SHORT_OF_TIME = 0.6;
+    private static final long HICCUP_MS = 100;
+
     private record Held(Submit submit, long sinceMs) {}
 
     final long epoch;
@@ -71,6 +74,7 @@ final class Worker {
     private final ReplicatedLog log;
     private final ShardContext context;
     private final Intake queue;
+    private final Overdue overdue;
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Excess excess;
@@ -98,10 +102,12 @@ final class Worker {
         this.context = context;
 
         tickMs = config.tickMs();
+        overdue = new Overdue(state.logTime);
         queue = new Intake(
                 context.monotonicMs(),
                 state::tracks,
-                !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE));
+                !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE),
+                overdue);
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         excess = new Excess(context.monotonicMs(), state.tracks().size() == 0);
@@ -383,7 +389,12 @@ final class Worker {
         if (room.rows() == 0) {
             return pending.isEmpty() && context.monotonicMs() - lastRecordAtMs >= IDLE_TICK_MS;
         }
-        if (pending.isEmpty() || !stepper.composer().hasTracker()) {
+        // What is appended behind a stall can no longer be refused. A worker with time to spare loses nothing by
+        // waiting.
+        boolean sitsOutStall = context.monotonicMs() - progressAtMs > 2 * commitMs + HICCUP_MS
+                && meter.busyFraction() <= SHORT_OF_TIME
+                && !log.areLinksFull();
+        if (pending.isEmpty() || sitsOutStall || !stepper.composer().hasTracker()) {
             return pending.isEmpty();
         }
         int level = context.directory().level().get();
@@ -410,6 +421,7 @@ final class Worker {
         record.restored = restored;
         record.meetsFullLinks = log.areLinksFull();
         record.holdsMovesBack = room.wasShort(lastRecordAtMs);
+        record.hurriesMoves = queue.isBehind() && !record.meetsFullLinks && meter.busyFraction() > SHORT_OF_TIME;
         if (record.meetsFullLinks) {
             summaries.drop();
         }
@@ -419,6 +431,7 @@ final class Worker {
         record.mayAdmit = recovery.mayAdmit(lastRecordAtMs);
         if (record.mayAdmit) {
             asks.offerTo(record);
+            overdue.onStep(clusterTime, lastRecordAtMs);
         }
         if (queue.losesScans(lastRecordAtMs)) {
             stepper.composer().noteOverload(queue.plan().thinning().closed());
@@ -435,6 +448,9 @@ final class Worker {
         }
         if (pending.isEmpty()) {
             progressAtMs = context.monotonicMs();
+        }
+        if (record.releasesCells && record.hurriesMoves) {
+            queue.onCellsReleased(context.monotonicMs());
         }
         restored = null;
         recovery.onAppend(record);

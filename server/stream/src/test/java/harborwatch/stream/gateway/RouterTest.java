@@ -13,7 +13,6 @@ import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Submit;
-import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -67,13 +66,26 @@ class RouterTest {
     }
 
     @Test
-    @KnownBug("spare-shards-are-late")
     void soHasWhatWaitedLongForOneThatWasCatchingUp() {
-        nowMs += 2_200;
+        while (nowMs < 2_200) {
+            nowMs += 200;
+            var _ = router.barrier(sent.getFirst().shard());
+            answer(new int[0]);
+            sent.removeLast();
+        }
 
         answer(new int[] {1}, Answered.redirectTo(3));
 
         assertThat(sent.getLast().deadline()).isLessThan(800);
+    }
+
+    @Test
+    void butNotWhatWaitedThroughAPause() {
+        nowMs += 2_200;
+
+        answer(new int[] {1}, Answered.redirectTo(3));
+
+        assertThat(sent.getLast().deadline()).isEqualTo(sent.getFirst().deadline());
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A worker whose log can take only so many rows a step. */
 class AllowanceTest {
-    private final Intake intake = new Intake(0, TrackRows::new, false);
+    private final Intake intake = new Intake(0, TrackRows::new, false, new Overdue(0));
     private final Map<Verdict, Integer> rowsByVerdict = new EnumMap<>(Verdict.class);
     private long seq;
 

@@ -382,7 +382,7 @@ class OverloadTest {
 
     @Test
     void theSuccessorOfAStrainedWorkerStartsStrainedAndCalmsDownByItself() {
-        var intake = new Intake(0, TrackRows::new, true);
+        var intake = new Intake(0, TrackRows::new, true, new Overdue(0));
         intake.takeStep(true, 0, 300);
         assertThat(intake.isStrained()).isTrue();
 

@@ -6,7 +6,7 @@ import harborwatch.stream.shard.LoadRig.Feed;
 import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
-/** Models of what still goes wrong on real nodes that are short of time, each with one worker. */
+/** Models of what has gone wrong on real nodes that are short of time, each with one worker. */
 class ShortfallsUnderLoadTest {
     private final LoadRig rig = new LoadRig(1);
 
@@ -29,7 +29,6 @@ class ShortfallsUnderLoadTest {
 
     /** What it cannot serve in those seconds is little over a second's reports, which could wait. */
     @Test
-    @KnownBug("site-loss-refuses-reports")
     void aSuccessorThatIsShortOfTimeForSixSecondsCatchesUp() {
         settled(6_000);
 
@@ -68,7 +67,6 @@ class ShortfallsUnderLoadTest {
     }
 
     @Test
-    @KnownBug("loaded-handover-is-late")
     void aSlowHandoverSavesNothingLate() {
         Feed coast = settled(5_000);
 
@@ -79,7 +77,6 @@ class ShortfallsUnderLoadTest {
     }
 
     @Test
-    @KnownBug("shared-disk-stall-is-late")
     void aLogThatStandsStillForSecondsSavesNothingLate() {
         Feed coast = settled(5_000);
 
@@ -87,6 +84,32 @@ class ShortfallsUnderLoadTest {
         rig.run(10_000);
 
         assertInTime(coast);
+    }
+
+    @Test
+    void whatWaitedThroughALongerOutageIsNotRefused() {
+        Feed coast = settled(100);
+        rig.pause(4_500);
+        rig.run(1_500);
+        for (int request = 0; request < 10; request++) {
+            coast.send(500);
+        }
+
+        rig.run(6_000);
+
+        assertThat(coast.refused())
+                .as("only those that their gateway gave up on")
+                .isLessThan(100);
+    }
+
+    @Test
+    void norAreAFewReportsThatWaitedForASlowHandover() {
+        Feed coast = settled(100);
+
+        rig.takeOverAfter(3_200);
+        rig.run(3_000);
+
+        assertThat(coast.refused()).isZero();
     }
 
     /** Long collections are what tips a real flood over. */
