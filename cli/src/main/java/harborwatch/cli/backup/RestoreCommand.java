@@ -3,6 +3,7 @@ package harborwatch.cli.backup;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupTable;
 import harborwatch.api.history.OldAlerts;
+import harborwatch.api.overflow.Bundle;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -80,8 +81,9 @@ public final class RestoreCommand implements Callable<Integer> {
                     out.println(item.id() + " is damaged or missing.");
                     gaps = gaps.and(manifest.gapsWithout(item));
                     if (Stream.of(BackupTable.ALERTS, BackupTable.OLD_ALERTS)
-                            .map(BackupTable::itemId)
-                            .anyMatch(item.id()::equals)) {
+                                    .map(BackupTable::itemId)
+                                    .anyMatch(item.id()::equals)
+                            || item.id().startsWith(Bundle.PREFIX + "alerts")) {
                         byte[] lost = BackupEndpoints.partOf(OldAlerts.rowOfLost(new Period(0, manifest.time())), 0, 1);
                         Retries.patiently(
                                 () -> client.post(requestFor(BackupTable.OLD_ALERTS.itemId(), manifest), lost));

@@ -73,7 +73,7 @@ final class AlertsTest {
                 TestServer.ROOMY,
                 new AlertEndpoints(
                         source,
-                        new OldAlerts(new FakeNode(), Optional.empty()),
+                        new OldAlerts(new FakeNode(), Optional.empty(), FakeDisks.ofOneNode(new FakeNode())),
                         this::submit,
                         _ -> null,
                         () -> Instant.ofEpochMilli(NOW)),

@@ -8,6 +8,7 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Turns;
 import harborwatch.api.people.AuditLog;
 import harborwatch.api.people.SavedDeeds;
+import harborwatch.model.Levels;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -151,7 +152,13 @@ final class DeedsTest {
         return new TestServer(
                 TestServer.ROOMY,
                 new AuditLog(
-                        new SavedDeeds(controller, Optional.empty(), Optional::empty, InstantSource.system()),
+                        new SavedDeeds(
+                                controller,
+                                Optional.empty(),
+                                FakeDisks.ofOneNode(controller),
+                                () -> Levels.THIRD,
+                                Optional::empty,
+                                InstantSource.system()),
                         new FakeSpool(),
                         InstantSource.system()),
                 routes -> {

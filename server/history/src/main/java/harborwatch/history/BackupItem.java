@@ -30,8 +30,8 @@ public record BackupItem(
     public static final String TRAILS = "trails";
     public static final String TABLE = "table";
 
-    /** Begins the version of a minute that is no longer open. */
-    static final String FINAL = "final";
+    /** Begins the version of a minute that is no longer open, or of anything else that never changes. */
+    public static final String FINAL = "final";
 
     private static final String RESTORED_UNTIL = "-until";
 

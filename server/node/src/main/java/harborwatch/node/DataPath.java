@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.history.OldAlerts;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.zones.Editions;
@@ -10,6 +11,7 @@ import harborwatch.history.Archiver;
 import harborwatch.history.Backups;
 import harborwatch.history.History;
 import harborwatch.history.Retention;
+import harborwatch.history.archive.ObjectStore;
 import harborwatch.model.AwakeTime;
 import harborwatch.model.SpareTime;
 import harborwatch.node.config.NodeConfig;
@@ -28,11 +30,13 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The parts that an observation passes on one node: router, network, shards, then picture and history. */
@@ -43,16 +47,19 @@ record DataPath(
         Picture picture,
         AlertPicture alerts,
         History history,
+        Overflow overflow,
         OldAlerts oldAlerts,
         Backups backups,
         NameDirectory names,
         Editions rules) {
+    private static final long LEAST_OVERFLOW_BYTES = 256 << 20;
 
     static DataPath create(
             NodeConfig config,
             Peers peers,
             Gossip gossip,
             Registry registry,
+            Supplier<Set<Integer>> members,
             HostedShards shards,
             NameDirectory names,
             Editions rules)
@@ -100,6 +107,12 @@ record DataPath(
                                 mostUnarchived,
                                 () -> ArchiveKeeper.shardsBegun(registry, archive.url()))));
         var backups = new Backups(history, peers, directory, shards);
+        var overflow = new Overflow(
+                registry,
+                ObjectStore.in(config.data().resolve("overflow")),
+                peers,
+                new Overflow.Members(members, gossip::isUp),
+                Math.max(LEAST_OVERFLOW_BYTES, retention.maxBytes() / 10));
         return new DataPath(
                 directory,
                 network,
@@ -107,7 +120,8 @@ record DataPath(
                 picture,
                 alerts,
                 history,
-                new OldAlerts(registry, history.archiver()),
+                overflow,
+                new OldAlerts(registry, history.archiver(), overflow),
                 backups,
                 names,
                 rules);

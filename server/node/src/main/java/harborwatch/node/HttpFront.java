@@ -35,6 +35,7 @@ import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.ingest.IngestRehearsal;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.api.monitoring.MonitoringEndpoints;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.api.people.AuditLog;
 import harborwatch.api.people.SavedDeeds;
 import harborwatch.api.people.SessionReview;
@@ -104,6 +105,7 @@ final class HttpFront implements AutoCloseable {
     private final Pauses pauses = new Pauses(Timers::monotonicMs);
     private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
+    private final Overflow overflow;
     private final OldAlerts oldAlerts;
     private final InstantSource clock;
     private final List<Endpoints> endpoints;
@@ -149,6 +151,7 @@ final class HttpFront implements AutoCloseable {
         listedCalls = new ListedCalls(cluster.controller(), desk);
         DiskSpace disk = DiskSpace.at(config.data());
         this.clock = clock;
+        overflow = data.overflow();
         oldAlerts = data.oldAlerts();
         webhooks = new WebhookSender(data.alerts(), oldAlerts, cluster.controller(), data.names(), clock);
         archive = new ArchiveKeeper(
@@ -160,7 +163,12 @@ final class HttpFront implements AutoCloseable {
                 clock);
         directory = data.directory();
         var deeds = new SavedDeeds(
-                cluster.controller(), data.history().archiver().map(Archiver::deeds), archive::holds, clock);
+                cluster.controller(),
+                data.history().archiver().map(Archiver::deeds),
+                overflow,
+                () -> cluster.upgrade().level(),
+                archive::holds,
+                clock);
         auditLog = new AuditLog(deeds, new DeedFolder(config.data().resolve("unsaved-deeds")), clock);
         var notes = new NoteEndpoints(
                 cluster.controller(),
@@ -200,6 +208,7 @@ final class HttpFront implements AutoCloseable {
                         ranBefore070,
                         data.backups(),
                         new AlertBackup(data.alerts(), desk),
+                        overflow,
                         cluster::state,
                         cluster.controller(),
                         tokens,
@@ -228,7 +237,7 @@ final class HttpFront implements AutoCloseable {
                         () -> data.alerts().read(Alert::isStandingEmergency),
                         clock),
                 new ClusterEndpoints(cluster, clock),
-                new AdminEndpoints(cluster),
+                new AdminEndpoints(cluster, overflow::doWithout),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, isFinalized),
@@ -268,6 +277,9 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> {
             var _ = oldAlerts.review(clock.millis());
+        });
+        vertx.setPeriodic(Overflow.TEND_EVERY_MS, _ -> {
+            var _ = overflow.tend();
         });
         var closures = new Closures(cluster.controller());
         vertx.setPeriodic(

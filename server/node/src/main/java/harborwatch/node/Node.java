@@ -155,7 +155,15 @@ public final class Node implements Closeable {
         names.repeats()
                 .shareWith(
                         peers, () -> Sets.filter(copy.get().topology().members().keySet(), gossip::isUp));
-        data = DataPath.create(config, peers, gossip, controller, shards, names, new Editions(copy, names));
+        data = DataPath.create(
+                config,
+                peers,
+                gossip,
+                controller,
+                () -> copy.get().topology().members().keySet(),
+                shards,
+                names,
+                new Editions(copy, names));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);

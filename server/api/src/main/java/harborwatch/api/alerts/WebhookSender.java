@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends each webhook the newest version of every alert that changes, at least once. It goes by the alerts' times, and not by a
- * cursor, which would expire while a receiver is down. What the shards have dropped meanwhile comes from the archive. Thread-safe.
+ * cursor, which would expire while a receiver is down. What the shards have dropped meanwhile comes from {@link OldAlerts}. Thread-safe.
  */
 public final class WebhookSender {
     public static final long SEND_EVERY_MS = 1_000;
@@ -88,14 +88,6 @@ public final class WebhookSender {
                 deliveries.values().stream().map(Delivery::goOn).toArray(CompletableFuture[]::new));
     }
 
-    /** The time from which some webhook may still lack changes. */
-    public static long owedSinceMs(Registry registry) {
-        return registry.table(Webhook.TABLE).entrySet().stream()
-                .mapToLong(hook -> savedProgress(registry, hook.getKey(), Webhook.decode(hook.getValue())) - OVERLAP_MS)
-                .min()
-                .orElse(Long.MAX_VALUE);
-    }
-
     /** A text that only mentions distress has that cause too. */
     private static boolean isDistress(Alert alert) {
         return alert.on() == Cause.DISTRESS && alert.priority() == Priority.EMERGENCY;
@@ -109,11 +101,11 @@ public final class WebhookSender {
     /** With these, a webhook that has had all that the shards kept has all changes up to a time. */
     private record Recalled(List<Alert> alerts, long untilMs) {}
 
-    /** From the archive, and up to an earlier time if there are too many. */
+    /** Up to an earlier time if there are too many. */
     private CompletableFuture<Recalled> recall(long sinceMs, long untilMs) {
         var span = new Period(sinceMs - OVERLAP_MS, untilMs);
         int limit = untilMs - sinceMs > OVERLAP_MS ? MOST_RECALLED : Integer.MAX_VALUE;
-        return old.archived(span, alert -> span.contains(alert.origin().timeMs()), limit)
+        return old.kept(span, alert -> span.contains(alert.origin().timeMs()), limit)
                 .thenCompose(found -> found.size() < limit
                         ? CompletableFuture.completedFuture(new Recalled(found, untilMs))
                         : recall(sinceMs, (sinceMs + untilMs) / 2));
@@ -193,7 +185,11 @@ public final class WebhookSender {
                 // The archive has an alert of its own.
                 recalling = null;
             } else if (recalling == null && changed.missingShards().isEmpty()) {
-                if (old.areArchivedIn(due)) {
+                if (nowMs - untilMs > OVERLAP_MS) {
+                    // A shard may just have dropped some.
+                    registry.sync().join();
+                }
+                if (old.areKeptIn(due)) {
                     recalling = recall(untilMs, nowMs);
                 } else {
                     advanceTo(nowMs);

@@ -10,6 +10,8 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.api.overflow.Bundle;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.api.people.SavedDeeds;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
@@ -67,6 +69,7 @@ public final class BackupEndpoints implements Endpoints {
     private final String cluster;
     private final Backups backups;
     private final AlertBackup alerts;
+    private final Overflow overflow;
     private final Supplier<ClusterState> state;
     private final Registry registry;
     private final Tokens tokens;
@@ -103,6 +106,7 @@ public final class BackupEndpoints implements Endpoints {
             BooleanSupplier ranBefore070,
             Backups backups,
             AlertBackup alerts,
+            Overflow overflow,
             Supplier<ClusterState> state,
             Registry registry,
             Tokens tokens,
@@ -111,6 +115,7 @@ public final class BackupEndpoints implements Endpoints {
         this.cluster = cluster;
         this.backups = backups;
         this.alerts = alerts;
+        this.overflow = overflow;
         this.state = state;
         this.registry = registry;
         this.tokens = tokens;
@@ -145,6 +150,8 @@ public final class BackupEndpoints implements Endpoints {
                     ClusterState listed = state.get();
                     int level = new Upgrade(listed).level();
                     tables.forEach((table, item) -> (table.isLaterThan(level) ? laterItems : items).add(item));
+                    overflow.all()
+                            .forEach(bundle -> laterItems.add(new BackupItem(bundle.name(), BackupItem.FINAL, 1, 0)));
                     return Replies.JSON.writeValueAsBytes(new Listing(
                             cluster,
                             now,
@@ -201,6 +208,14 @@ public final class BackupEndpoints implements Endpoints {
                     request,
                     registry.sync().thenCompose(_ -> rowsOf(table)).thenApplyAsync(rows -> partOf(rows, part, parts)),
                     bytes -> Replies.bytes(request, "application/octet-stream", bytes));
+        } else if (item.id().startsWith(Bundle.PREFIX)) {
+            Bundle bundle = Bundle.named(item.id());
+            Replies.bounded(
+                    request,
+                    reads,
+                    "application/octet-stream",
+                    () -> CompletableFuture.supplyAsync(
+                            () -> overflow.contentOf(bundle).orElse(new byte[0]), Thread::startVirtualThread));
         } else {
             Replies.bounded(request, reads, "application/octet-stream", () -> backups.read(item, part));
         }
@@ -282,6 +297,10 @@ public final class BackupEndpoints implements Endpoints {
                     registry.update(OldAlerts.TABLE, OldAlerts.rowOfLost(new Period(origin.asOf() + 1, now)), Set.of()),
                     SavedDeeds.noteDropped(registry, now),
                     backups.restoreGaps(origin.gaps(), origin.asOf()));
+        }
+        if (id.startsWith(Bundle.PREFIX)) {
+            overflow.add(Bundle.named(id), content);
+            return CompletableFuture.allOf();
         }
         if (id.equals(BackupTable.OLD_ALERTS.itemId())) {
             return registry.update(

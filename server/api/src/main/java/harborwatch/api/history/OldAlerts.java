@@ -1,13 +1,16 @@
 package harborwatch.api.history;
 
 import com.google.common.cache.CacheBuilder;
-import harborwatch.api.alerts.WebhookSender;
 import harborwatch.api.http.Replies;
+import harborwatch.api.overflow.Bundle;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
+import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCodec;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
 import java.time.Duration;
@@ -16,27 +19,30 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The closed alerts for which the shards have no room. A worker drops one only once the archive has it or cannot take it, and
- * once the registry says so, so that every reader can find it or knows that it is lost. Thread-safe, and no call blocks.
+ * The closed alerts for which the shards have no room. A worker drops one only once the archive or the {@link Overflow} has it, and
+ * the registry says so, so that every reader can find it. Thread-safe, and no call blocks.
  */
 public final class OldAlerts {
-    /** A node's workers keep so many more while the archive fails or, if there is none, a webhook. */
+    /** A node's workers keep so many more while the archive fails. */
     static final int MOST_AWAITED = 40_000;
+
+    /** Fewer are not worth a file on every node. */
+    static final int FEWEST_TO_OVERFLOW = 500;
 
     private static final Logger LOG = LoggerFactory.getLogger(OldAlerts.class);
     /** Each of its rows has a period that spans all such alerts, from their raising to their last change. */
@@ -45,6 +51,7 @@ public final class OldAlerts {
     private static final String ARCHIVED = "archived";
     private static final String LOST = "lost";
     private static final long PATIENCE_S = 5;
+    private static final BinaryOperator<Alert> NEWER = BinaryOperator.maxBy(Comparator.comparingLong(Alert::version));
 
     /** {@code gaps} are the parts of the span that may lack some closed alerts. */
     public record Found(AlertList list, List<Period> gaps) {}
@@ -57,6 +64,7 @@ public final class OldAlerts {
 
     private final Registry registry;
     private final Optional<Archiver> archiver;
+    private final Overflow overflow;
     private final Map<Version, Alert> offered = new ConcurrentHashMap<>();
     /** They expire, since their shard may have another worker by now. */
     private final Set<Version> cleared = Collections.newSetFromMap(CacheBuilder.newBuilder()
@@ -64,9 +72,13 @@ public final class OldAlerts {
             .<Version, Boolean>build()
             .asMap());
 
+    /** Those that no disk had when they were last read. */
+    private final Set<Bundle> missing = ConcurrentHashMap.newKeySet();
+
     private CompletableFuture<Void> clearing = CompletableFuture.allOf();
 
-    public OldAlerts(Registry registry, Optional<Archiver> archiver) {
+    public OldAlerts(Registry registry, Optional<Archiver> archiver, Overflow overflow) {
+        this.overflow = overflow;
         this.registry = registry;
         this.archiver = archiver;
     }
@@ -98,26 +110,31 @@ public final class OldAlerts {
      */
     public CompletableFuture<Found> openIn(Period span, Predicate<Alert> isWanted, int limit, AlertSource shards) {
         Predicate<Alert> matches = alert -> alert.wasOpenIn(span.from(), span.to()) && isWanted.test(alert);
-        return shards.read(matches).thenCompose(own -> {
-            CompletableFuture<Found> whole =
-                    archived(span, matches, limit).thenApply(older -> new Found(joined(own, older), lostIn(span)));
-            return areArchivedIn(span)
-                    ? whole
-                    : whole.orTimeout(PATIENCE_S, TimeUnit.SECONDS).exceptionally(_ -> new Found(own, List.of(span)));
-        });
+        return shards.read(matches)
+                .thenCompose(own -> withOverflow(own, span, matches, limit))
+                .thenCompose(kept -> {
+                    CompletableFuture<Found> whole = archived(span, matches, limit)
+                            .thenApply(older -> new Found(joined(kept.list, older), kept.gaps));
+                    return areArchivedIn(span)
+                            ? whole
+                            : whole.orTimeout(PATIENCE_S, TimeUnit.SECONDS)
+                                    .exceptionally(_ -> new Found(kept.list, List.of(span)));
+                });
     }
 
-    /** Whether a shard may have dropped an alert that the archive has, and that was open or changed in a span. */
-    public boolean areArchivedIn(Period span) {
-        return archiver.isPresent() && periodOf(ARCHIVED).anyMatch(span::overlaps);
+    /** Whether a shard may have dropped an alert that is kept elsewhere, and that was open or changed in a span. */
+    public boolean areKeptIn(Period span) {
+        return areArchivedIn(span)
+                || !overflow.touching(Bundle.Kind.ALERTS, span).isEmpty();
     }
 
     /** The parts of a span in which alerts were open or changed that nothing has any more. */
     public List<Period> lostIn(Period span) {
-        return Period.union(registry.table(TABLE).keySet().stream()
+        Stream<Period> noted = registry.table(TABLE).keySet().stream()
                 .filter(fate -> archiver.isEmpty() || !fate.equals(ARCHIVED))
-                .flatMap(this::periodOf)
-                .map(span::intersection));
+                .flatMap(this::periodOf);
+        return Period.union(
+                Stream.concat(noted, missing.stream().map(Bundle::span)).map(span::intersection));
     }
 
     /** The row by which a restored cluster knows that it lacks some alerts of a period. */
@@ -132,8 +149,45 @@ public final class OldAlerts {
         return lost;
     }
 
-    /** As {@link Archiver#closedAlerts}. */
-    public CompletableFuture<List<Alert>> archived(Period span, Predicate<Alert> isWanted, int limit) {
+    /** As {@link Archiver#closedAlerts}, with those of the overflow. */
+    public CompletableFuture<List<Alert>> kept(Period span, Predicate<Alert> isWanted, int limit) {
+        return overflown(span, isWanted, limit).thenCombine(archived(span, isWanted, limit), (some, others) -> {
+            var newest = new HashMap<Long, Alert>();
+            Stream.concat(some.stream(), others.stream()).forEach(alert -> newest.merge(alert.id(), alert, NEWER));
+            return List.copyOf(newest.values());
+        });
+    }
+
+    /** The list of bundles must be newer than that of the shards. */
+    private CompletableFuture<Found> withOverflow(AlertList own, Period span, Predicate<Alert> isWanted, int limit) {
+        return registry.sync()
+                .handle((_, failure) -> failure == null)
+                .thenCompose(isSure -> overflown(span, isWanted, limit)
+                        .thenApply(older -> new Found(joined(own, older), isSure ? lostIn(span) : List.of(span))));
+    }
+
+    private CompletableFuture<List<Alert>> overflown(Period span, Predicate<Alert> isWanted, int limit) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    var newest = new HashMap<Long, Alert>();
+                    Consumer<byte[]> take = bytes -> Optional.of(AlertCodec.decode(bytes))
+                            .filter(isWanted)
+                            .ifPresent(alert -> newest.merge(alert.id(), alert, NEWER));
+                    overflow.touching(Bundle.Kind.ALERTS, span).stream()
+                            .takeWhile(_ -> newest.size() < limit)
+                            .forEachOrdered(bundle -> {
+                                var _ = overflow.read(bundle, take) ? missing.remove(bundle) : missing.add(bundle);
+                            });
+                    return List.copyOf(newest.values());
+                },
+                Thread::startVirtualThread);
+    }
+
+    private boolean areArchivedIn(Period span) {
+        return archiver.isPresent() && periodOf(ARCHIVED).anyMatch(span::overlaps);
+    }
+
+    private CompletableFuture<List<Alert>> archived(Period span, Predicate<Alert> isWanted, int limit) {
         return archiver.map(it -> CompletableFuture.supplyAsync(
                         () -> it.closedAlerts(span, isWanted, limit), Thread::startVirtualThread))
                 .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
@@ -146,24 +200,46 @@ public final class OldAlerts {
     }
 
     private void clear(long nowMs) {
+        // A worker goes on asking while a round is under way.
+        offered.keySet().removeAll(cleared);
         List<Alert> asked = List.copyOf(offered.values());
         asked.forEach(alert -> offered.remove(new Version(alert)));
         if (archiver.isEmpty()) {
-            long owedSinceMs = WebhookSender.owedSinceMs(registry);
-            Predicate<Alert> isOwed = alert -> alert.origin().timeMs() >= owedSinceMs;
-            clear(
-                    LOST,
-                    Stream.concat(
-                                    asked.stream().filter(isOwed.negate()),
-                                    surplusOf(asked.stream().filter(isOwed)))
-                            .toList());
+            spill(asked);
             return;
         }
         Set<Alert> awaited = new HashSet<>(awaitedBy(archiver.get(), asked));
-        clear(ARCHIVED, asked.stream().filter(alert -> !awaited.contains(alert)).toList());
+        List<Alert> taken =
+                asked.stream().filter(alert -> !awaited.contains(alert)).toList();
+        if (!taken.isEmpty()) {
+            note(ARCHIVED, taken.stream().map(AlertLayout::spanOf));
+            taken.forEach(alert -> cleared.add(new Version(alert)));
+        }
         Archiver.Report report = archiver.get().report(nowMs);
         if (report.problem() != null && !report.isInDoubt()) {
-            clear(LOST, surplusOf(awaited.stream()).toList());
+            spill(surplusOf(awaited.stream()).toList());
+        }
+    }
+
+    /** Those of rules have room of their own, so that no storm of them costs one of distress. */
+    private void spill(List<Alert> some) {
+        some.stream()
+                .collect(Collectors.groupingBy(alert -> alert.on().isRule() ? "rules" : Bundle.ALL))
+                .forEach(this::spill);
+    }
+
+    private void spill(String payer, List<Alert> some) {
+        if (some.size() < FEWEST_TO_OVERFLOW) {
+            return;
+        }
+        List<Alert> inOrder =
+                some.stream().sorted(Comparator.comparingLong(Alert::raisedMs)).toList();
+        overflow.add(Bundle.Kind.ALERTS, payer, inOrder, AlertLayout::spanOf, AlertCodec::encode);
+        some.forEach(alert -> cleared.add(new Version(alert)));
+        List<Bundle> over = overflow.surplus(Bundle.Kind.ALERTS, payer);
+        if (!over.isEmpty()) {
+            note(LOST, over.stream().map(Bundle::span));
+            overflow.remove(over);
         }
     }
 
@@ -182,20 +258,12 @@ public final class OldAlerts {
         }
     }
 
-    private void clear(String fate, List<Alert> some) {
-        if (some.isEmpty()) {
-            return;
-        }
+    private void note(String fate, Stream<Period> spans) {
         var unchanged = new Registry.Expected(TABLE, fate, registry.table(TABLE).get(fate));
-        LongSummaryStatistics times = LongStream.concat(
-                        periodOf(fate).flatMapToLong(known -> LongStream.of(known.from(), known.to())),
-                        some.stream()
-                                .flatMapToLong(alert -> LongStream.of(
-                                        alert.raisedMs(), alert.origin().timeMs())))
-                .summaryStatistics();
-        String row = Replies.JSON.writeValueAsString(new Period(times.getMin(), times.getMax()));
-        registry.update(TABLE, Map.of(fate, row), Set.of(), List.of(unchanged)).join();
-        some.forEach(alert -> cleared.add(new Version(alert)));
+        Period whole =
+                Stream.concat(periodOf(fate), spans).reduce(Period::spanning).orElseThrow();
+        registry.update(TABLE, Map.of(fate, Replies.JSON.writeValueAsString(whole)), Set.of(), List.of(unchanged))
+                .join();
     }
 
     private Stream<Period> periodOf(String fate) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,7 @@ final class Audit {
 
     private final LoggedExports exports = new LoggedExports();
     private volatile Function<Deed, CompletableFuture<Void>> deeds = _ -> CompletableFuture.allOf();
+    private volatile BiConsumer<RoutingContext, Grant> check = (_, _) -> {};
     private volatile InstantSource clock = InstantSource.system();
 
     void tell(Function<Deed, CompletableFuture<Void>> listener, InstantSource clusterClock) {
@@ -38,8 +40,13 @@ final class Audit {
         deeds = listener;
     }
 
+    void checkWith(BiConsumer<RoutingContext, Grant> mayRefuse) {
+        check = mayRefuse;
+    }
+
     /** The deed is on record before it is done, so a kill cannot leave a change or an export that nobody made. */
     void noteDeed(RoutingContext context, Grant doer, Runnable doIt) {
+        check.accept(context, doer);
         HttpServerRequest request = context.request();
         long nowMs = clock.millis();
         var deed = new Deed(

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
@@ -139,6 +140,16 @@ public final class Routes {
     /** Tells the listener of each deed before it is done, and again once it is answered. It must not block or fail. */
     public void onDeed(Function<Deed, CompletableFuture<Void>> listener, InstantSource clock) {
         audit.tell(listener, clock);
+    }
+
+    /** The check may refuse a deed by throwing. It is not asked about an admin's work, which must always go on. */
+    public void beforeDeed(Consumer<Grant> check) {
+        audit.checkWith((request, doer) -> {
+            Access access = request.get(ACCESS);
+            if (access != Access.MANAGE && access != Access.RESCUE) {
+                check.accept(doer);
+            }
+        });
     }
 
     /** For an endpoint that takes no token, and finds out for itself who asks. */

@@ -1,19 +1,25 @@
 package harborwatch.api.people;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
+import harborwatch.api.overflow.Bundle;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Table;
 import harborwatch.history.archive.DeedShelf;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Levels;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,27 +27,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The deeds that the cluster has: the newest in the controller's registry, and the rest in the archive. With no archive, or none
- * that answers, those who have done most lose their oldest once the registry's share is full. Thread-safe, and no call blocks.
+ * that answers, the oldest go to the {@link Overflow} once the registry's share is full. Thread-safe, and no call blocks.
  */
 public final class SavedDeeds {
     static final int MOST_CHARS = 2 << 20;
@@ -56,8 +61,16 @@ public final class SavedDeeds {
     private static final long ANSWERED_WITHIN_MS = 60_000;
 
     private static final long EXPIRE_EVERY_MS = 3_600_000;
+    private static final long SPILL_AGAIN_MS = 30_000;
     private static final long ARCHIVE_PATIENCE_S = 30;
     private static final int MOST_IN_A_PAGE = 10_000;
+
+    /** Only older deeds give way to their doer's new ones. */
+    private static final Duration KEPT_AT_LEAST = Duration.ofDays(7);
+
+    /** Whoever has so much among the deeds that overflow together pays for their room. */
+    private static final int CHARS_OF_A_PAYER = MOST_CHARS / 32;
+
     private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
 
     public record Page(
@@ -68,19 +81,26 @@ public final class SavedDeeds {
 
     private final Registry registry;
     private final Optional<DeedShelf> archive;
+    private final Overflow overflow;
+    private final IntSupplier level;
     private final Supplier<Optional<List<Extent>>> holds;
     private final InstantSource clock;
     private CompletableFuture<Void> lastShelving = CompletableFuture.allOf();
+    private volatile long spillFailedMs;
     private final AtomicLong expiredInHour = new AtomicLong();
 
     /** {@code holds} may block, and gives nothing if they cannot be known now. */
     public SavedDeeds(
             Registry registry,
             Optional<DeedShelf> archive,
+            Overflow overflow,
+            IntSupplier level,
             Supplier<Optional<List<Extent>>> holds,
             InstantSource clock) {
         this.registry = registry;
         this.archive = archive;
+        this.overflow = overflow;
+        this.level = level;
         this.holds = holds;
         this.clock = clock;
     }
@@ -88,6 +108,17 @@ public final class SavedDeeds {
     /** Takes each as JSON, by its id. */
     CompletableFuture<Void> add(Map<String, String> rows) {
         return makeRoom().thenCompose(_ -> registry.update(TABLE, rows, Set.of()));
+    }
+
+    /** Throws if this doer's recent deeds have filled their room, since the only other way is to lose some. */
+    void checkRoomOf(String name) {
+        if (!overflow.surplus(Bundle.Kind.DEEDS, Bundle.payerNamed(name)).stream()
+                .allMatch(this::mayGo)) {
+            throw new ApiException(
+                    429,
+                    "your deeds of the last " + KEPT_AT_LEAST.toDays()
+                            + " days fill your room in the audit log; it needs a working archive, or a larger history_gib");
+        }
     }
 
     CompletableFuture<Page> read(Period span) {
@@ -100,10 +131,15 @@ public final class SavedDeeds {
 
     /** Moves deeds to the archive, and lets the oldest expire there. */
     CompletableFuture<Void> tidy() {
-        return shelve().thenRunAsync(() -> archive.ifPresent(this::expire), WAITING);
+        return shelve().thenRunAsync(
+                        () -> archive.ifPresent(shelf -> {
+                            expire(shelf);
+                            shelveOverflow(shelf);
+                        }),
+                        WAITING);
     }
 
-    /** The registry is read first, since deeds leave it only once they are in the archive. */
+    /** Deeds leave one place only once they are in the next, so the places are read in that order. */
     private Page pageOf(Period span, Predicate<Deed> isWanted) {
         var byId = new TreeMap<String, Deed>();
         Consumer<String> take = row -> {
@@ -116,9 +152,16 @@ public final class SavedDeeds {
             }
         };
         registry.table(TABLE).values().forEach(take);
-        Map<String, String> shelved = registry.table(SHELVED);
         LongSupplier end =
                 () -> byId.size() > MOST_IN_A_PAGE ? byId.lastEntry().getValue().time() : span.to();
+        long lostUntil = -1;
+        for (Bundle bundle : overflow.touching(Bundle.Kind.DEEDS, span)) {
+            if (bundle.span().from() <= end.getAsLong()
+                    && !overflow.read(bundle, row -> take.accept(new String(row, UTF_8)))) {
+                lostUntil = Math.max(lostUntil, bundle.span().to());
+            }
+        }
+        Map<String, String> shelved = registry.table(SHELVED);
         Multiset<Long> found =
                 archive.map(shelf -> shelf.read(span.from(), end, take)).orElseGet(HashMultiset::create);
         long lastDay = DeedShelf.dayOf(end.getAsLong());
@@ -127,7 +170,7 @@ public final class SavedDeeds {
         long missingUntil = LongStream.rangeClosed(DeedShelf.dayOf(span.from()), lastDay)
                 .filter(day -> found.count(day) < shelvedOn(day, shelved).objects)
                 .map(day -> shelvedOn(day, shelved).until)
-                .reduce(droppedUntil(registry), Math::max);
+                .reduce(Math.max(lostUntil, droppedUntil(registry)), Math::max);
         return new Page(List.copyOf(byId.values()), next, missingUntil >= span.from() ? missingUntil : null);
     }
 
@@ -141,52 +184,73 @@ public final class SavedDeeds {
         CompletableFuture<Void> shelved =
                 archive.isPresent() && chars() > MOST_CHARS / 4 ? shelve() : CompletableFuture.allOf();
         // If the archive has made room, others may have taken that already. The next deed then waits in turn.
-        return chars() <= MOST_CHARS
+        return chars() <= MOST_CHARS || Math.abs(clock.millis() - spillFailedMs) < SPILL_AGAIN_MS
                 ? CompletableFuture.allOf()
                 : shelved.copy()
                         .orTimeout(ARCHIVE_PATIENCE_S, TimeUnit.SECONDS)
                         .handle((_, failure) -> archive.isPresent() && failure == null)
                         .thenCompose(hasMadeRoom -> hasMadeRoom
                                 ? CompletableFuture.allOf()
-                                : CompletableFuture.runAsync(this::dropIfFull, WAITING));
+                                : CompletableFuture.runAsync(this::spillIfFull, WAITING))
+                        .exceptionally(failure -> {
+                            // The table has room for many times its share.
+                            LOG.warn("deeds-kept reason=\"{}\"", failure.getMessage());
+                            spillFailedMs = clock.millis();
+                            return null;
+                        });
     }
 
-    private void dropIfFull() {
+    private void spillIfFull() {
         registry.sync().join();
         if (chars() <= MOST_CHARS) {
             return;
         }
-        Map<String, String> table = registry.table(TABLE);
-        ToIntFunction<Deed> size =
-                deed -> deed.id().length() + table.getOrDefault(deed.id(), "").length();
-        List<Deed> newestFirst = table.values().stream()
-                .map(SavedDeeds::deedIn)
-                .sorted(Comparator.comparing(Deed::id).reversed())
-                .toList();
-        var dropped = new TreeSet<String>();
-        long kept = 0;
-        // A person has a token for each session, and two tokens can have one name.
-        for (Deed deed : inTurns(inTurns(newestFirst, Deed::token, size), Deed::name, size)) {
-            kept += size.applyAsInt(deed);
-            if (kept > MOST_CHARS / 4 * 3) {
-                dropped.add(deed.id());
-                LOG.warn("deed-dropped deed={}", table.get(deed.id()));
-            }
+        var oldest = new TreeMap<>(registry.table(TABLE));
+        for (long kept = 0; kept < MOST_CHARS / 2 && !oldest.isEmpty(); ) {
+            kept += oldest.pollLastEntry().getValue().length();
         }
-        dropped.stream().mapToLong(SavedDeeds::timeOf).max().ifPresent(this::noteDropped);
-        registry.update(TABLE, Map.of(), dropped).join();
+        var byPayer = new HashMap<String, List<String>>();
+        oldest.values().stream()
+                .collect(Collectors.groupingBy(row -> deedIn(row).name()))
+                .forEach((name, rows) -> {
+                    boolean pays = rows.stream().mapToInt(String::length).sum() >= CHARS_OF_A_PAYER;
+                    byPayer.computeIfAbsent(pays ? Bundle.payerNamed(name) : Bundle.ALL, _ -> new ArrayList<>())
+                            .addAll(rows);
+                });
+        byPayer.forEach(this::spill);
+        if (level.getAsInt() < Levels.THIRD && !oldest.isEmpty()) {
+            // To 0.12.0 they are gone.
+            noteDropped(timeOf(oldest.lastKey()));
+        }
+        remove(oldest);
     }
 
-    /** Keeps the order of each doer's own, and lets them all take room at the same pace. */
-    private static List<Deed> inTurns(List<Deed> deeds, Function<Deed, String> doer, ToIntFunction<Deed> size) {
-        var taken = new HashMap<String, Integer>();
-        var turns = new ArrayList<Map.Entry<Integer, Deed>>();
-        deeds.forEach(
-                deed -> turns.add(Map.entry(taken.merge(doer.apply(deed), size.applyAsInt(deed), Integer::sum), deed)));
-        return turns.stream()
-                .sorted(Map.Entry.comparingByKey())
-                .map(Map.Entry::getValue)
+    private void spill(String payer, List<String> rows) {
+        overflow.add(Bundle.Kind.DEEDS, payer, rows, SavedDeeds::momentOf, row -> row.getBytes(UTF_8));
+        List<Bundle> over = overflow.surplus(Bundle.Kind.DEEDS, payer).stream()
+                .filter(this::mayGo)
                 .toList();
+        over.stream().mapToLong(bundle -> bundle.span().to()).max().ifPresent(until -> {
+            noteDropped(until);
+            overflow.remove(over);
+        });
+    }
+
+    private boolean mayGo(Bundle bundle) {
+        return bundle.span().to() < clock.millis() - KEPT_AT_LEAST.toMillis();
+    }
+
+    private void shelveOverflow(DeedShelf shelf) {
+        for (Bundle bundle : overflow.touching(Bundle.Kind.DEEDS, Period.before(Long.MAX_VALUE))) {
+            var rows = new HashMap<String, String>();
+            if (overflow.read(bundle, bytes -> {
+                String row = new String(bytes, UTF_8);
+                rows.put(deedIn(row).id(), row);
+            })) {
+                move(shelf, rows.entrySet().stream());
+                overflow.remove(List.of(bundle));
+            }
+        }
     }
 
     private void noteDropped(long until) {
@@ -221,12 +285,17 @@ public final class SavedDeeds {
     private void shelve(DeedShelf shelf) {
         do {
             long overdueBefore = chars() > MOST_CHARS / 2 ? Long.MAX_VALUE : clock.millis() - ANSWERED_WITHIN_MS;
-            registry.table(TABLE).entrySet().stream()
-                    .filter(row -> timeOf(row.getKey()) < overdueBefore
-                            || deedIn(row.getValue()).status() != null)
-                    .collect(Collectors.groupingBy(row -> DeedShelf.dayOf(timeOf(row.getKey()))))
-                    .forEach((day, rows) -> move(shelf, day, ImmutableSortedMap.copyOf(rows)));
+            move(
+                    shelf,
+                    registry.table(TABLE).entrySet().stream()
+                            .filter(row -> timeOf(row.getKey()) < overdueBefore
+                                    || deedIn(row.getValue()).status() != null));
         } while (chars() > MOST_CHARS);
+    }
+
+    private void move(DeedShelf shelf, Stream<Map.Entry<String, String>> rows) {
+        rows.collect(Collectors.groupingBy(row -> DeedShelf.dayOf(timeOf(row.getKey()))))
+                .forEach((day, ofDay) -> move(shelf, day, ImmutableSortedMap.copyOf(ofDay)));
     }
 
     private void move(DeedShelf shelf, long day, SortedMap<String, String> rows) {
@@ -236,7 +305,11 @@ public final class SavedDeeds {
         var after = new Shelved(Math.max(objects, shelf.objectsOf(day).size()), Math.max(before.until, span.to()));
         registry.update(SHELVED, Map.of(Long.toString(day), Replies.JSON.writeValueAsString(after)), Set.of())
                 .join();
-        // One that has got its status meanwhile goes again.
+        remove(rows);
+    }
+
+    /** One that has got its status meanwhile stays, and goes again. */
+    private void remove(Map<String, String> rows) {
         Map<String, String> now = registry.table(TABLE);
         registry.update(
                         TABLE,
@@ -261,6 +334,11 @@ public final class SavedDeeds {
 
     private static Deed deedIn(String row) {
         return Replies.JSON.readValue(row, Deed.class);
+    }
+
+    private static Period momentOf(String row) {
+        long time = deedIn(row).time();
+        return new Period(time, time);
     }
 
     private static long timeOf(String id) {

@@ -4,17 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.api.FakeShards;
 import harborwatch.api.FolderArchive;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
+import harborwatch.api.overflow.Overflow;
 import harborwatch.history.Archiver;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,6 +44,7 @@ class WebhookSenderTest {
     private final List<JsonNode> posts = new CopyOnWriteArrayList<>();
     private final Alert dropped = FakeShards.closedAt(0xabc, START + 1);
     private final HttpServer receiver;
+    private Overflow overflow = FakeDisks.ofOneNode(registry);
     private int laterAlerts;
     private volatile String rejected = "";
     private volatile Runnable duringFirstPost = () -> {};
@@ -65,7 +67,9 @@ class WebhookSenderTest {
     void newDistressGoesAheadOfABacklog() {
         duringFirstPost = () -> shards.alerts.add(
                 new AlertDraft(0xfff, Cause.DISTRESS, Priority.EMERGENCY, NOW, new Alert.Origin(0, 2, NOW)).toAlert());
-        senderOver(new OldAlerts(registry, Optional.empty())).send(true).join();
+        senderOver(new OldAlerts(registry, Optional.empty(), overflow))
+                .send(true)
+                .join();
         assertThat(posts.get(1).findValuesAsString("alert")).startsWith("fff");
         assertThat(received()).hasSize(451).doesNotHaveDuplicates();
     }
@@ -128,7 +132,7 @@ class WebhookSenderTest {
     private WebhookSender senderAt(AtomicLong nowMs) {
         return new WebhookSender(
                 shards,
-                new OldAlerts(registry, Optional.empty()),
+                new OldAlerts(registry, Optional.empty(), overflow),
                 registry,
                 _ -> null,
                 () -> Instant.ofEpochMilli(nowMs.get()));
@@ -160,34 +164,27 @@ class WebhookSenderTest {
     }
 
     @Test
-    void withNoArchiveAShardKeepsAnAlertUntilItHasArrived() {
+    void withNoRoomOnTheDisksTheLossIsStated() {
+        overflow = new FakeDisks(registry, 1, 0).on(1);
+        laterAlerts = 40_000;
         senderWith(Optional.empty()).send(true).join();
-        assertThat(received()).contains("abc");
+        assertThat(posts.getFirst().at("/gaps/0/to").asLong(0)).isEqualTo(START + 2);
+    }
+
+    @Test
+    void withNoArchiveEveryAlertArrives() throws InterruptedException {
+        laterAlerts = 40_000;
+        WebhookSender sender = senderWith(Optional.empty());
+        for (; registry.table(Webhook.PROGRESS).isEmpty(); Thread.sleep(10)) {
+            sender.send(true).join();
+        }
+        assertThat(received()).contains("abc").hasSize(40_451);
         assertThat(posts).noneMatch(post -> post.has("gaps"));
-
-        shards.alerts.remove(dropped);
-        var _ = senderWith(Optional.empty());
-        assertThat(shards.alerts).doesNotContain(dropped);
-    }
-
-    @Test
-    void withNoArchiveTheLossIsStated() {
-        laterAlerts = 40_000;
-        senderWith(Optional.empty()).send(true).join();
-        assertThat(posts.getFirst().at("/gaps/0/to").asLong(0)).isEqualTo(START + 1);
-    }
-
-    @Test
-    @KnownBug("closed-alerts-lost-without-archive")
-    void withNoArchiveEveryAlertArrives() {
-        laterAlerts = 40_000;
-        senderWith(Optional.empty()).send(true).join();
-        assertThat(received()).contains("abc");
     }
 
     /** After a worker has asked to drop an alert, and some later ones. */
     private WebhookSender senderWith(Optional<Archiver> archiver) {
-        var old = new OldAlerts(registry, archiver);
+        var old = new OldAlerts(registry, archiver, overflow);
         assertThat(old.mayDrop(dropped)).isFalse();
         assertThat(LongStream.range(0, laterAlerts))
                 .noneMatch(n -> old.mayDrop(FakeShards.closedAt(10_000 + n, START + 2)));

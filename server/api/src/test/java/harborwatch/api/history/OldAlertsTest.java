@@ -3,6 +3,7 @@ package harborwatch.api.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.api.FakeShards;
 import harborwatch.api.FolderArchive;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,7 +29,7 @@ class OldAlertsTest {
 
     OldAlertsTest(@TempDir Path folder) {
         archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of());
-        old = new OldAlerts(registry, Optional.of(archive.archiver()));
+        old = new OldAlerts(registry, Optional.of(archive.archiver()), FakeDisks.ofOneNode(registry));
     }
 
     @Test
@@ -54,11 +56,25 @@ class OldAlertsTest {
     }
 
     @Test
-    void withNoArchiveADroppedAlertLeavesAGap() {
-        old = new OldAlerts(registry, Optional.empty());
-        assertThat(read().gaps()).isEmpty();
+    void withNoArchiveDroppedAlertsAreOnTheDisksUntilThoseHaveNoRoom() {
+        old = new OldAlerts(registry, Optional.empty(), new FakeDisks(registry, 3, 100_000).on(1));
+        assertThat(mayDrop()).as("alone").isFalse();
+        offer(OldAlerts.FEWEST_TO_OVERFLOW, NOW);
         assertThat(mayDrop()).isTrue();
+        assertThat(read().list().alerts()).contains(closed);
+        assertThat(read().gaps()).isEmpty();
+
+        for (int round = 1; read().gaps().isEmpty() && round < 50; round++) {
+            assertThat(read().list().alerts()).contains(closed);
+            offer(OldAlerts.FEWEST_TO_OVERFLOW, NOW + round * 1_000_000L);
+            old.review(NOW).join();
+        }
         assertThat(read().gaps()).containsExactly(new Period(closed.raisedMs(), NOW));
+    }
+
+    private void offer(int count, long closedMs) {
+        assertThat(LongStream.range(0, count))
+                .noneMatch(each -> old.mayDrop(FakeShards.closedAt(closedMs + each, closedMs)));
     }
 
     private boolean mayDrop() {

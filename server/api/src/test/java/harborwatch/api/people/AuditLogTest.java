@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
+import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.api.FakeSpool;
 import harborwatch.api.FolderArchive;
@@ -14,7 +15,7 @@ import harborwatch.api.http.Replies;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
-import harborwatch.testing.KnownBug;
+import harborwatch.model.Levels;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,7 @@ final class AuditLogTest {
     private final InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
     private final List<Extent> holds = new ArrayList<>();
     private final FakeSpool spool = new FakeSpool();
+    private final FakeDisks disks = new FakeDisks(node, 3, 3 << 20);
     private final Path folder;
     private final FolderArchive archive;
     private SavedDeeds saved;
@@ -145,12 +147,41 @@ final class AuditLogTest {
     }
 
     @Test
-    void withNoArchiveTheOldestGoAndThatIsSaid() {
+    void whoeverFillsTheirRoomIsRefusedUntilTheirOldestMayGo() {
         startWith(null);
-        flood("t", "n", 1_000);
-        SavedDeeds.Page page = read();
-        assertThat(page.deeds()).hasSizeBetween(500, 750);
-        assertThat(page.droppedUntil()).isEqualTo(nowMs.get() - page.deeds().size());
+        flood("a", "Ada", 1);
+        flood("e", "Eve", 2_000);
+        assertThat(read().deeds()).hasSize(2_001);
+        assertThatThrownBy(() -> saved.checkRoomOf("Eve")).hasMessageContaining("fill your room");
+        saved.checkRoomOf("Ada");
+
+        nowMs.addAndGet(8 * DAY_MS);
+        saved.checkRoomOf("Eve");
+        flood("e", "Eve", 700);
+
+        assertThat(read().deeds()).hasSizeLessThan(2_000).first().returns("Ada", Deed::name);
+        assertThat(read().droppedUntil()).isBetween(START_MS + 2, START_MS + 2_001);
+    }
+
+    @Test
+    void deedsThatNoMajorityOfDisksTakesStayInTheRegistry() {
+        startWith(null);
+        disks.down.addAll(List.of(2, 3));
+        flood("t", "n", 700);
+        assertThat(node.table("audit")).hasSize(700);
+    }
+
+    @Test
+    void whatOverflowedWhileTheArchiveFailedGoesThereLater() throws IOException {
+        archive.unmount();
+        flood("t", "n", 700);
+        assertThat(disks.on(1).all()).isNotEmpty();
+        archive.mount();
+
+        log.tidy().exceptionallyCompose(_ -> log.tidy()).join();
+
+        assertThat(disks.on(1).all()).isEmpty();
+        assertThat(read().deeds()).hasSize(700);
     }
 
     @Test
@@ -166,11 +197,14 @@ final class AuditLogTest {
     }
 
     @Test
-    @KnownBug("own-deeds-pushed-out-without-archive")
     void withNoArchiveNobodyPushesOutTheirOwnDeeds() {
         startWith(null);
         flood("t", "n", 700);
-        assertThat(read().deeds()).map(Deed::time).contains(START_MS + 1);
+        assertThat(read().deeds()).map(Deed::time).contains(START_MS + 1).hasSize(700);
+        assertThat(read().droppedUntil()).isNull();
+
+        List.of(1, 2, 3).forEach(each -> disks.filesOf(each).clear());
+        assertThat(read().droppedUntil()).isEqualTo(nowMs.get() - read().deeds().size());
     }
 
     @Test
@@ -240,7 +274,12 @@ final class AuditLogTest {
 
     private void startWith(@Nullable FolderArchive shelf) {
         saved = new SavedDeeds(
-                node, Optional.ofNullable(shelf).map(it -> it.archiver().deeds()), () -> Optional.of(holds), clock);
+                node,
+                Optional.ofNullable(shelf).map(it -> it.archiver().deeds()),
+                disks.on(1),
+                () -> Levels.THIRD,
+                () -> Optional.of(holds),
+                clock);
         log = new AuditLog(saved, spool, clock);
     }
 

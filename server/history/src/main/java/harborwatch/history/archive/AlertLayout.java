@@ -96,7 +96,7 @@ public final class AlertLayout implements Layout {
         return Inventory.Item.idOf(alert.id(), alert.version(), alert.raisedMs());
     }
 
-    private static Period spanOf(Alert alert) {
+    public static Period spanOf(Alert alert) {
         long closedMs = Objects.requireNonNull(alert.closed()).timeMs();
         return new Period(
                 Math.min(alert.raisedMs(), closedMs),

@@ -24,6 +24,11 @@ public interface ObjectStore {
     /** It need not exist. */
     void delete(String name);
 
+    /** In a folder on this node's own disk. */
+    static ObjectStore in(Path folder) {
+        return new FolderStore(folder);
+    }
+
     /**
      * Does not touch the store yet.
      *
