@@ -3,6 +3,7 @@ import { effect, signal } from '@preact/signals';
 import { hasStatus, request, requestAny } from '../server/request';
 import { nodesInOrder } from './ask';
 import { signOut, token } from './session';
+import { leftSessions, type OtherSession, planVisits, resumeVisits, visitNext } from './visits';
 
 const SESSION_KEY = 'harbor-watch-session';
 const ENDING_KEY = 'harbor-watch-ending';
@@ -12,6 +13,7 @@ const RETRY_MS = 2000;
 /** `signOuts` counts its person's in this browser as it began. A tab that slept through another finds out as it wakes. */
 interface Session {
   token: string;
+  id: string;
   person: string;
   signOuts: number;
 }
@@ -39,16 +41,23 @@ export const whySignedOut = (problem: string) =>
     ? 'Your session has ended. You signed out elsewhere, it ran out, or your account has changed at the provider.'
     : problem;
 
-export function noteSession(newToken: string, person: string): void {
-  const session: Session = { token: newToken, person, signOuts: signOutsOf(person) };
+export function noteSession(newToken: string, id: string, person: string): void {
+  const session: Session = { token: newToken, id, person, signOuts: signOutsOf(person) };
   sessionStorage.setItem(SESSION_KEY, JSON.stringify(session));
 }
 
 async function end(ending: Ending): Promise<void> {
-  try {
-    await requestAny(ending.nodes, (node) =>
-      request(`${node}/v1/session`, ending.token, AbortSignal.timeout(TIMEOUT_MS), undefined, 'DELETE'),
+  const ask = (method: string) =>
+    requestAny(ending.nodes, (node) =>
+      request(`${node}/v1/session`, ending.token, AbortSignal.timeout(TIMEOUT_MS), undefined, method),
     );
+  try {
+    const reply = await ask('GET').catch((error: unknown) => {
+      // A node of 0.12.0 lists none.
+      if (!hasStatus(error, 405)) throw error;
+    });
+    if (reply && !token.peek()) planVisits(((await reply.json()) as { others: OtherSession[] }).others, ending.nodes);
+    await ask('DELETE');
   } catch (error) {
     if (!hasStatus(error, 401)) {
       setTimeout(() => void end(ending), RETRY_MS);
@@ -56,6 +65,7 @@ async function end(ending: Ending): Promise<void> {
     }
   }
   endings.value = endings.peek().filter((each) => each !== ending);
+  visitNext();
 }
 
 function leaveThisTab(): void {
@@ -68,7 +78,7 @@ function leaveThisTab(): void {
 
 function followOtherTabs(): void {
   const session = ownSession();
-  if (session && session.signOuts < signOutsOf(session.person)) leaveThisTab();
+  if (session && (session.signOuts < signOutsOf(session.person) || leftSessions().includes(session.id))) leaveThisTab();
 }
 
 export function leave(): void {
@@ -78,6 +88,7 @@ export function leave(): void {
 }
 
 export function resumeLeaving(): void {
+  resumeVisits();
   effect(() => sessionStorage.setItem(ENDING_KEY, JSON.stringify(endings.value)));
   endings.peek().forEach((ending) => void end(ending));
   addEventListener('storage', followOtherTabs);

@@ -73,7 +73,8 @@ async function comeBack(answer: URLSearchParams): Promise<void> {
   if (code === null) throw new Error(`The provider said: ${answer.get('error_description') ?? answer.get('error')}`);
   const session = await ask<{ token: string }>({ code, verifier: attempt.verifier, redirect_uri: PAGE });
   const caller = await request('/v1/whoami', session.token, AbortSignal.timeout(TIMEOUT_MS));
-  noteSession(session.token, ((await caller.json()) as { name: string }).name);
+  const { id, name } = (await caller.json()) as { id: string; name: string };
+  noteSession(session.token, id, name);
   signIn(session.token);
 }
 

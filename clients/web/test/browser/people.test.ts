@@ -113,19 +113,22 @@ test("a page names its person, and signing out ends that browser's other tabs bu
   await soon(textOf(elsewhere, '.top .officer')).toBe('relief');
 });
 
-async function signOutBesideAnotherNodesTab(): Promise<void> {
+test("so it does the tabs that have other nodes' pages", async () => {
   const page = await onWatch();
-  const other = await page.context().newPage();
-  await other.goto(desk.cluster.url(3));
-  await soon(levelOf(await enterWithCookies('relief', other))).toBe('live');
-  const [own, otherTab] = [await tokenOf(page), await tokenOf(other)];
+  const otherTabs = [];
+  for (const node of [2, 3]) {
+    const other = await page.context().newPage();
+    await other.goto(desk.cluster.url(node));
+    await soon(levelOf(await enterWithCookies('relief', other))).toBe('live');
+    otherTabs.push(await tokenOf(other));
+  }
+  const [own, elsewhere] = [await tokenOf(page), await tokenOf(await onWatch(3))];
   await click(page, 'Sign out');
-  await soon(statusOf(own, '/v1/tracks')).toBe(401);
 
-  await expect.poll(statusOf(otherTab, '/v1/tracks'), { timeout: 3000 }).toBe(401);
-}
-
-test.fails("so it does a tab that has another node's page", signOutBesideAnotherNodesTab);
+  for (const token of [own, ...otherTabs]) await soon(statusOf(token, '/v1/tracks')).toBe(401);
+  await soon(() => Promise.resolve(page.url())).toContain(desk.cluster.url(1));
+  expect(await statusOf(elsewhere, '/v1/tracks')()).toBe(200);
+});
 
 test('a change of role reaches an open page, which also says why a session may have ended', async () => {
   const page = await signInAs('mate');

@@ -1,5 +1,7 @@
 package harborwatch.node;
 
+import harborwatch.api.people.Sessions;
+
 import harborwatch.api.access.Tokens;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
@@ -45,7 +47,7 @@ final class StateKeeper {
      */
     @SuppressWarnings("ReferenceEquality")
     synchronized List<Change.TableEdit> revocationsMissingFrom(ClusterState state) {
-        return state == tried ? List.of() : Tokens.revocationsLost(tried, state);
+        return state == tried ? List.of() : Tokens.revocationsLost(tried, state, Sessions.revivedIn(state, tried));
     }
 
     synchronized void save(ClusterState state) {

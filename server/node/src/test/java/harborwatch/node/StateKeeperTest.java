@@ -1,5 +1,7 @@
 package harborwatch.node;
 
+import harborwatch.control.state.Leaps;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Grant;
@@ -65,27 +67,34 @@ final class StateKeeperTest {
 
     @Test
     void aSignOutThatARewoundControllerLacksIsGivenToItAgain() {
-        assertThatASignOutIsGivenAgain(true);
-    }
-
-    @Test
-    @KnownBug("unmarked-sign-out-undone-by-vouch")
-    void soIsASignOutWhoseMarkIsGone() {
-        assertThatASignOutIsGivenAgain(false);
-    }
-
-    private void assertThatASignOutIsGivenAgain(boolean isMarked) {
-        var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
+                var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
         ClusterState signedIn = edited(ISSUED, Tables.TOKENS, session.hash(), session.encode());
         ClusterState signedOut = signedIn.after(
                 new Entry(signedIn.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of(session.hash()))));
-        if (isMarked) {
+        
             signedOut = edited(signedOut, Tables.ENDED_SESSIONS, session.hash(), "1");
-        }
+        
         var resumed = new ClusterState(1L << 40, signedIn.topology(), signedIn.tables());
         assertThat(new StateKeeper(file, signedOut, () -> 0).revocationsMissingFrom(resumed))
                 .isNotEmpty();
     }
+
+    @Test
+    void soIsASignOutWhoseMarkIsGone() {
+        ClusterState oldDisk = signedIn(signedIn(new Leaps(ISSUED).to(1L << 30), "left"), "stayed");
+        ClusterState own = oldDisk.after(new Entry(oldDisk.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of("left"))));
+        var keeper = new StateKeeper(file, own, () -> 0);
+
+        assertThat(keeper.revocationsMissingFrom(signedIn(new Leaps(oldDisk).to(1L << 40), "came since")))
+                .containsExactly(new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of("left")));
+        assertThat(keeper.revocationsMissingFrom(new Leaps(signedIn(own, "came while it was away")).to(1L << 40))).isEmpty();
+    }
+
+    private static ClusterState signedIn(ClusterState state, String hash) {
+        String row = "{'vouched_ms':1,'start':{'page':'/','leap':%d}}".formatted(Leaps.lastIn(state.table(Tables.LEAPS)));
+        return edited(edited(state, "sessions", hash, row.replace('\'', '"')), Tables.TOKENS, hash, "grant");
+    }
+
 
     private ClusterState saved() throws IOException {
         return file.open().orElseThrow();

@@ -1,5 +1,7 @@
 package harborwatch.api.access;
 
+import com.google.common.collect.Sets;
+
 import static harborwatch.control.registry.Tables.ENDED_SESSIONS;
 import static harborwatch.control.registry.Tables.FOUNDING_TOKEN;
 import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
@@ -74,8 +76,8 @@ public final class Tokens {
         return Hashing.sha256().hashString(token, UTF_8).toString();
     }
 
-    /** The edits that would give a state the revocations of another, which it has lost. */
-    public static List<Change.TableEdit> revocationsLost(ClusterState before, ClusterState after) {
+    /** The edits that would give a state the revocations of another, which it has lost, and end the sessions that it has revived. */
+    public static List<Change.TableEdit> revocationsLost(ClusterState before, ClusterState after, Set<String> revived) {
         Map<String, String> now = after.table(TOKENS);
         Map<String, String> issued = Maps.filterEntries(
                 before.table(TOKENS),
@@ -89,7 +91,7 @@ public final class Tokens {
                         now.containsKey(hash) && !after.table(ENDED_SESSIONS).containsKey(hash))
                 .collect(Collectors.toSet());
         return Stream.of(
-                        new Change.TableEdit(TOKENS, issued, sessions),
+                        new Change.TableEdit(TOKENS, issued, Sets.union(sessions, revived).immutableCopy()),
                         new Change.TableEdit(REVOKED_FOUNDING_TOKENS, founders, Set.of()))
                 .filter(edit -> !edit.puts().isEmpty() || !edit.removals().isEmpty())
                 .toList();

@@ -182,6 +182,11 @@ final class Provider {
         return ask(new RefreshTokenGrant(new RefreshToken(refreshToken)), null, REFRESH_TIMEOUT_MS);
     }
 
+    /** Shows that answers come through, with a token that costs nobody a session. */
+    void probe() throws Silence {
+        var _ = reach(new RefreshTokenGrant(new RefreshToken("harbor-watch-probe")), REFRESH_TIMEOUT_MS);
+    }
+
     void revoke(String refreshToken) throws IOException {
         URI address = metadata.getRevocationEndpointURI();
         if (address != null) {
@@ -215,9 +220,12 @@ final class Provider {
         return UserInfo.parse(reply.getBody());
     }
 
-    private HTTPResponse reach(TokenRequest request, int timeoutMs) throws Silence {
-        try {
-            HTTPResponse reply = send(request.toHTTPRequest(), sockets, timeoutMs);
+    private HTTPResponse reach(AuthorizationGrant grant, int timeoutMs) throws Silence {
+        URI address = metadata.getTokenEndpointURI();
+        var request = credentials == null
+                ? new TokenRequest.Builder(address, client, grant)
+                : new TokenRequest.Builder(address, credentials, grant);
+        try { HTTPResponse reply = send(request.build().toHTTPRequest(), sockets, timeoutMs);
             if (UNAVAILABLE.contains(reply.getStatusCode())) {
                 throw new IOException("status " + reply.getStatusCode());
             }
@@ -228,12 +236,9 @@ final class Provider {
     }
 
     private Optional<Word> ask(AuthorizationGrant grant, @Nullable Nonce nonce, int timeoutMs) throws IOException {
-        URI address = metadata.getTokenEndpointURI();
-        var request = credentials == null
-                ? new TokenRequest.Builder(address, client, grant)
-                : new TokenRequest.Builder(address, credentials, grant);
+        
         try {
-            TokenResponse reply = OIDCTokenResponseParser.parse(reach(request.build(), timeoutMs));
+            TokenResponse reply = OIDCTokenResponseParser.parse(reach(grant, timeoutMs));
             if (!reply.indicatesSuccess()) {
                 ErrorObject error = reply.toErrorResponse().getErrorObject();
                 if (error.getHTTPStatusCode() < HTTPResponse.SC_SERVER_ERROR

@@ -1,5 +1,7 @@
 package harborwatch.api.people;
 
+import java.net.URI;
+
 import harborwatch.api.http.Replies;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A row of {@link #TABLE}, whose key is the hash of the session's token.
  *
  * @param groups those that had a role when the provider last vouched
+ * @param start null if a node of 0.12.0 wrote the row
  */
 record Session(
         String registration,
@@ -15,11 +18,17 @@ record Session(
         List<String> groups,
         String refreshToken,
         long vouchedMs,
-        @Nullable Claim claim) {
+        @Nullable Claim claim, @Nullable Start start) {
     static final String TABLE = "sessions";
 
     /** A node is using the refresh token, which a provider may honour only once. */
     record Claim(String id, long atMs) {}
+
+    /**
+     * @param page the address of the console that signed in
+     * @param leap the registry's last at that time
+     */
+    record Start(URI page, long leap) {}
 
     static Session decode(String row) {
         return Replies.JSON.readValue(row, Session.class);
@@ -30,10 +39,10 @@ record Session(
     }
 
     Session with(String token, @Nullable Claim held) {
-        return new Session(registration, subject, groups, token, vouchedMs, held);
+        return new Session(registration, subject, groups, token, vouchedMs, held, start);
     }
 
     Session vouched(List<String> memberships, long nowMs) {
-        return new Session(registration, subject, memberships, refreshToken, nowMs, claim);
+        return new Session(registration, subject, memberships, refreshToken, nowMs, claim, start);
     }
 }

@@ -65,7 +65,7 @@ public final class SessionReview implements AutoCloseable {
     /** When each session was last vouched for, or else tried by this node. */
     private final Map<String, Long> triedMs = new ConcurrentHashMap<>();
 
-    /** In this round. Each answer that is lost may cost a session, so a silent provider is asked about only one. */
+    /** In this round. Each answer that is lost may cost a session, so a silent provider is first probed, and then asked about only one. */
     private final AtomicInteger questionsLeft = new AtomicInteger();
 
     private volatile boolean providerIsSilent;
@@ -172,12 +172,25 @@ public final class SessionReview implements AutoCloseable {
             sessions.end(grant, "it was not used").join();
         } else {
             try {
-                if (since(failedMs) >= REST_MS && questionsLeft.getAndDecrement() > 0) {
-                    claimAndRefresh(provider, grant, row, session);
+                if (since(failedMs) >= REST_MS && questionsLeft.getAndDecrement() > 0) { ask(provider, grant, row, session);
                 }
             } finally {
                 followIfUnchecked(provider, hash);
             }
+        }
+    }
+
+    private void ask(Provider provider, Grant grant, String row, Session session) throws IOException { try {
+            if (providerIsSilent) {
+                provider.probe();
+                providerIsSilent = false;
+            }
+            claimAndRefresh(provider, grant, row, session);
+        } catch (Provider.Silence silence) {
+            questionsLeft.set(0);
+            providerIsSilent = true;
+            failedMs = clock.millis();
+            throw silence;
         }
     }
 
@@ -187,14 +200,8 @@ public final class SessionReview implements AutoCloseable {
         try {
             // A pause may have outlasted the claim.
             if (replace(grant.hash(), row, claimed) && isClaimed(claimed)) {
-                providerIsSilent = false;
                 refresh(provider, grant, session);
             }
-        } catch (Provider.Silence e) {
-            questionsLeft.set(0);
-            providerIsSilent = true;
-            failedMs = clock.millis();
-            throw e;
         } finally {
             amend(grant.hash(), now -> claim.equals(now.claim()) ? now.with(now.refreshToken(), null) : now);
         }

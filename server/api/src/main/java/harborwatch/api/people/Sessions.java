@@ -1,5 +1,13 @@
 package harborwatch.api.people;
 
+import java.util.ArrayList;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Leaps;
+import java.util.List;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import harborwatch.control.registry.Tables;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -43,6 +51,8 @@ public final class Sessions {
 
     record Opened(String token, Grant grant) {}
 
+record Other(String id, @Nullable URI page) {}
+
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
@@ -59,6 +69,39 @@ public final class Sessions {
         this.registry = registry;
         this.tokens = tokens;
         this.clock = clock;
+    }
+
+    /**
+     * The sessions that a state has only because it went on from an old disk: those that the other history lacks, and that began
+     * before the two parted. This needs no mark of their ending.
+     */
+    public static Set<String> revivedIn(ClusterState rewound, ClusterState lost) {
+        if (rewound.version() < lost.version() || new Leaps(rewound).lineage().includes(lost.version())) {
+            return Set.of();
+        }
+        return Set.copyOf(Maps.filterEntries(rewound.table(Session.TABLE), row -> {
+            Session.Start start = Session.decode(row.getValue()).start();
+            return rewound.table(Tables.TOKENS).containsKey(row.getKey())
+                    && !lost.table(Tables.TOKENS).containsKey(row.getKey())
+                    && (start == null || new Leaps(lost).lineage().includes(start.leap()));
+        }).keySet());
+    }
+
+    /** The same person's other sessions. Only a browser can tell which of them it has. */
+    List<Other> beside(Grant grant) {
+        Map<String, Session> all = Maps.transformValues(registry.table(Session.TABLE), Session::decode);
+        Session own = all.get(grant.hash());
+        var others = new ArrayList<Other>();
+        if (own != null) {
+            all.forEach((hash, session) -> {
+                Grant its = session.subject().equals(own.subject()) ? tokens.withHash(hash) : null;
+                Session.Start start = session.start();
+                if (its != null && !hash.equals(grant.hash())) {
+                    others.add(new Other(its.id(), start == null ? null : start.page()));
+                }
+            });
+        }
+        return others;
     }
 
     Optional<Provider> provider() {
@@ -110,7 +153,7 @@ public final class Sessions {
             if (word.idToken() == null || refreshToken == null) {
                 throw new ApiException(424, "the provider must give an ID token and a refresh token");
             }
-            return admit(provider, provider.personIn(word), refreshToken);
+            return admit(provider, provider.personIn(word), refreshToken, page);
         } catch (IOException e) {
             LOG.warn(
                     "sign-in-failed provider=\"{}\" cause={}",
@@ -120,18 +163,19 @@ public final class Sessions {
         }
     }
 
-    private Opened admit(Provider provider, Provider.Person person, String refreshToken) {
+    private Opened admit(Provider provider, Provider.Person person, String refreshToken, URI page) {
         Group rights = provider.setting()
                 .rightsOf(person.groups())
                 .orElseThrow(() -> new ApiException(403, "none of your groups has a role here"));
         ObservationRules.checkText("the person's name", person.name());
-        makeRoomFor(person);
+        registry.sync().join();
+makeRoomFor(person);
 
         String token = Tokens.mint();
         long nowMs = clock.millis();
         Grant grant = rights.grant(Tokens.hash(token), person.name(), nowMs, nowMs + IDLE_MS);
         var session = new Session(
-                provider.setting().registration(), person.subject(), person.groups(), refreshToken, nowMs, null);
+                provider.setting().registration(), person.subject(), person.groups(), refreshToken, nowMs, null, new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS))));
         registry.update(Session.TABLE, Map.of(grant.hash(), session.encode()), Set.of())
                 .join();
         tokens.add(grant).join();

@@ -46,6 +46,25 @@ paths:
         '200': {description: The session., content: {application/json: {schema: {type: object, properties: {token: {type: string}}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/session:
+    get:
+      operationId: getSession
+      summary: The other sessions of the caller's person
+      responses:
+        '200':
+          description: There are none for a token that an admin issued.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  others:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string, description: That of its token.}
+                        page: {type: string, description: The address at which it signed in.}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: renewSession
       summary: Keeps the caller's session for another 12 hours

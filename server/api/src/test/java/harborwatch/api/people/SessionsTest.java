@@ -65,6 +65,7 @@ final class SessionsTest {
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
     private volatile CompletableFuture<Void> mayAnswer = CompletableFuture.allOf();
     private volatile boolean rotates;
+private volatile boolean losesAnswers;
     private volatile String userInfo = "";
     private volatile int status = 200;
     private volatile String answer = "";
@@ -88,7 +89,7 @@ final class SessionsTest {
                             .replace("@", issuer);
             };
             exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(body.equals(REFUSAL) ? 400 : path.equals("/token") ? status : 200, 0);
+            exchange.sendResponseHeaders(losesAnswers ? 504 : body.equals(REFUSAL) ? 400 : path.equals("/token") ? status : 200, 0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
             exchange.close();
         });
@@ -306,6 +307,17 @@ final class SessionsTest {
     }
 
     @Test
+    void whileAnswersGoOnBeingLostNoFurtherTokenIsSpent() {
+        String hash = signIn();
+        losesAnswers = true;
+        pass(MINUTE_MS);
+        rotates = true;
+        pass(MINUTE_MS);
+        losesAnswers = false;
+        assertGoesOn(hash);
+    }
+
+    @Test
     void onlyAPersonsLastSessionIsRevokedAtTheProvider() {
         String first = signIn();
         String last = signIn();
@@ -360,7 +372,7 @@ final class SessionsTest {
     }
 
     private String refresh(String form) {
-        refreshes.incrementAndGet();
+        refreshes.addAndGet(form.contains("probe") ? 0 : 1);
         if (!form.contains("refresh_token=r" + rotations.get())) {
             return REFUSAL;
         }

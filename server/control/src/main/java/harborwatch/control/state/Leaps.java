@@ -15,6 +15,11 @@ import java.util.TreeMap;
 public record Leaps(ClusterState state) {
     private static final int KEPT = 256;
 
+    /** Where the last of a table's ended, or 0. */
+    public static long lastIn(Map<String, String> table) {
+        return table.keySet().stream().mapToLong(Long::parseLong).max().orElse(0);
+    }
+
     /** The same state at a later version. */
     public ClusterState to(long version) {
         NavigableMap<Long, Long> leaps = startsByEnd();
