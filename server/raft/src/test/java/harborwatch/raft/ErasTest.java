@@ -20,15 +20,15 @@ final class ErasTest {
     }
 
     @Test
-    @KnownBug("same-boot-second-before-finalize")
+    
     void soDoThoseWhoseClocksReadTheSameSecondBeforeTheUpgradeIsFinalized() {
         assertThat(drawnAt(BEGAN_MS + HOUR_MS, 1)).isNotEqualTo(drawnAt(BEGAN_MS + HOUR_MS, 2));
     }
 
     @Test
-    @KnownBug("slow-boot-before-going-back")
+    
     void untilThenASlowClockDrawsNoEraBeyondTheTrueTime() {
-        assertThat(drawnAt(BEGAN_MS - HOUR_MS, 1)).isLessThanOrEqualTo(Eras.at(BEGAN_MS + HOUR_MS));
+        assertThat(drawnAt(BEGAN_MS - HOUR_MS, 1)).isLessThanOrEqualTo(Eras.firstIn(Eras.at(BEGAN_MS + HOUR_MS)));
     }
 
     private static long drawnAt(long epochMs, int seed) {

@@ -13,6 +13,6 @@ class FirstEraTest {
 
         long first = Eras.draw(controllersTerm, LogEnd.EMPTY, nowMs, new Random(1));
 
-        assertThat(Eras.of(first)).isBetween(Eras.at(nowMs), Eras.at(nowMs + 1_000));
+        assertThat(Eras.ageOf(first)).isBetween(Eras.at(nowMs), Eras.at(nowMs + 1_000));
     }
 }

@@ -27,14 +27,18 @@ final class SetAside {
 
     private final Path folder;
     private final Path before;
-    private final Path eraNote;
+    /** All that 0.12.0 reads and writes. */
+private final Path ageNote;
+
+private final Path eraNote;
     private long era = -1;
 
     SetAside(Path folder) {
         this.folder = folder;
         damaged = folder.resolve("damaged");
         before = damaged.resolve("before");
-        eraNote = folder.resolve("era");
+        ageNote = folder.resolve("era");
+eraNote = folder.resolve("era-in-age");
     }
 
     static boolean isAbandoned(Path path) {
@@ -111,11 +115,7 @@ final class SetAside {
     /** Whether that term is of a later era than the history that this replica last shared. */
     synchronized boolean hasMissedAnEra(long term) throws IOException {
         if (era < 0) {
-            try {
-                era = DurableFiles.unseal(DurableFiles.read(eraNote), "the era").getLong();
-            } catch (NoSuchFileException | DamageException e) {
-                era = 0;
-            }
+            era = Math.max(Eras.firstIn(numberIn(ageNote)), numberIn(eraNote));
         }
         return Eras.of(term) > era;
     }
@@ -127,15 +127,25 @@ final class SetAside {
             if (Eras.hasVouchBetween(era, Eras.of(term)) || !holdsOnlyTornTails()) {
                 abandon();
             }
-            ByteBuffer next = ByteBuffer.allocate(Long.BYTES).putLong(0, Eras.of(term));
-            DurableFiles.write(
-                    eraNote,
-                    ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                            .put(next.array())
-                            .put(DurableFiles.seal(next))
-                            .array());
+            note(ageNote, Eras.ageOf(term));
+            if (Eras.of(term) > Eras.firstIn(Eras.ageOf(term))) {
+                note(eraNote, Eras.of(term));
+            }
             era = Eras.of(term);
         }
+    }
+
+    private static long numberIn(Path note) throws IOException {
+        try {
+            return DurableFiles.unseal(DurableFiles.read(note), "the era").getLong();
+        } catch (NoSuchFileException | DamageException e) {
+            return 0;
+        }
+    }
+
+    private static void note(Path note, long number) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).putLong(0, number);
+        DurableFiles.write(note, ByteBuffer.allocate(Long.BYTES + Integer.BYTES).put(bytes.array()).put(DurableFiles.seal(bytes)).array());
     }
 
     private boolean holdsOnlyTornTails() throws IOException {

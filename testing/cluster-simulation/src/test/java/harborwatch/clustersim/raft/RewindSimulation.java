@@ -38,13 +38,15 @@ public final class RewindSimulation {
     private final RaftSimulation log;
     private final SplittableRandom random;
     private final boolean readsClocks;
+private final boolean bootsAtOneTime;
     private final List<Snapshot> snapshots = new ArrayList<>();
     private List<Server> strays = List.of();
     private LogEnd served = LogEnd.EMPTY;
     private long rewoundAfter;
     private boolean hasVouched;
 
-    private RewindSimulation(long seed) {
+    private RewindSimulation(long seed, boolean bootsAtOneTime) {
+this.bootsAtOneTime = bootsAtOneTime;
         log = RaftSimulation.withSoundDisks(seed, seed % 3 == 0 ? 5 : 3);
         random = log.random.split();
         readsClocks = random.nextBoolean();
@@ -69,7 +71,12 @@ public final class RewindSimulation {
 
     /** Throws {@link AssertionError} at the first broken {@link Rule}. */
     public static void run(long seed) {
-        new RewindSimulation(seed).runRounds();
+        new RewindSimulation(seed, false).runRounds();
+    }
+
+    /** The same before an upgrade is finalized, on machines whose clocks read the same at every boot. */
+    public static void runWithoutBatteries(long seed) {
+        new RewindSimulation(seed, true).runRounds();
     }
 
     private void runRounds() {
@@ -159,6 +166,9 @@ public final class RewindSimulation {
     private void boot(Server server) {
         long mostOffMs = Duration.ofDays(random.nextBoolean() ? 300 : 40_000).toMillis();
         server.epochOffsetMs = readsClocks ? TODAY_MS + random.nextLong(-mostOffMs, mostOffMs) : 0;
+if (bootsAtOneTime) {
+server.setEpochMs(TODAY_MS);
+}
         server.start();
     }
 

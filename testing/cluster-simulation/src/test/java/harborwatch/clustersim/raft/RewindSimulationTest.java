@@ -1,5 +1,7 @@
 package harborwatch.clustersim.raft;
 
+import java.util.function.LongConsumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.Mutant;
@@ -19,10 +21,19 @@ class RewindSimulationTest {
 
     @Test
     void twoHistoriesAreNeverTakenForOne() {
+        assertThatNoneBreaks(SEEDS, RewindSimulation::run);
+    }
+
+    @Test
+    void norIfEveryBootReadsTheSameTimeBeforeTheUpgradeIsFinalized() {
+        assertThatNoneBreaks(SEEDS / 10, RewindSimulation::runWithoutBatteries);
+    }
+
+    private static void assertThatNoneBreaks(long seeds, LongConsumer simulation) {
         Map<Long, String> broken = new ConcurrentSkipListMap<>();
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             try {
-                RewindSimulation.run(seed);
+                simulation.accept(seed);
             } catch (AssertionError | RuntimeException failure) {
                 broken.put(seed, failure.toString());
             }

@@ -144,7 +144,11 @@ final class Server implements Driver.Surroundings {
         return clockOffsetMs + nowMs + nowMs / gainsOneMsEvery;
     }
 
-    private long epochMs() {
+    void setEpochMs(long time) {
+epochOffsetMs = time - (simulation.scheduler.nowMs() - createdMs);
+}
+
+private long epochMs() {
         return epochOffsetMs == 0 ? 0 : epochOffsetMs + simulation.scheduler.nowMs() - createdMs;
     }
 
