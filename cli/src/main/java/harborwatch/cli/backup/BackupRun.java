@@ -1,5 +1,7 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.history.BackupTable;
+
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
@@ -189,7 +191,7 @@ final class BackupRun {
             List<byte[]> parts =
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
-                var former = new FormerEntries(folder, List.copyOf(versions), before.time(), isRewound());
+                var former = new FormerEntries(folder, List.copyOf(versions), before.time(), isRewound(), this::wasEditedSince);
                 versions.clear();
                 versions.addAll(former.beside(item, parts, keys -> lostRows.put(item.id(), keys)));
                 return;
@@ -207,6 +209,12 @@ final class BackupRun {
         return before.registryVersion() != null
                 && now.lineage() != null
                 && !now.lineage().includes(before.registryVersion());
+    }
+
+    private boolean wasEditedSince(BackupTable table, String key) {
+        return before.registryVersion() != null
+                && now.lineage() != null
+                && now.edits().hasOneAfter(now.lineage().lastBefore(before.registryVersion()), table.table, key);
     }
 
     /** All that can be told of a version that is damaged. */

@@ -1,5 +1,7 @@
 package harborwatch.cli.backup;
 
+import java.util.function.BiPredicate;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import harborwatch.api.alerts.LostAlerts;
@@ -27,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earlier the versions as of the time {@code earlierAt}
  * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
+ * @param wasEdited whether a row is known to have been put or deleted since then
  */
-record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlierAt, boolean isRewound) {
+record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlierAt, boolean isRewound, BiPredicate<BackupTable, String> wasEdited) {
     private static final String FORMER = "before-";
 
     /** A restored cluster must have room for them all, and for its tokens. */
@@ -57,7 +60,7 @@ record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlier
         List<Map.Entry<String, String>> former = switch (kind) {
             case NAMES -> lostNames(held, earlierAt, now);
             case ALERTS -> List.copyOf(LostAlerts.between(held, now).entrySet());
-            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(last, lost, now, onLost);
+            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(kind, last, lost, now, onLost);
             // It is safer to be without a token or a mute, and the rest is soon learnt again.
             case null, default -> List.of();
         };
@@ -89,14 +92,14 @@ record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlier
     }
 
     /** A lost row stays until the cluster changes its key. */
-    private List<Map.Entry<String, String>> lostRows(
-            Map<String, String> last,
+    private List<Map.Entry<String, String>> lostRows(BackupTable kind, Map<String, String> last,
             Map<String, String> lost,
             Map<String, String> now,
             Consumer<List<String>> onLost) {
         Predicate<String> hasChanged = key -> !Objects.equals(last.get(key), now.get(key));
-        if (isRewound) {
-            Map<String, String> newly = Maps.filterKeys(last, hasChanged::test);
+        lost.keySet().removeIf(key -> wasEdited.test(kind, key));
+if (isRewound) {
+Map<String, String> newly = Maps.filterKeys(last, key -> hasChanged.test(key) && !wasEdited.test(kind, key));
             lost.putAll(newly);
             if (!newly.isEmpty()) {
                 onLost.accept(newly.keySet().stream().sorted().toList());

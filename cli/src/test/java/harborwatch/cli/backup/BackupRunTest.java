@@ -1,5 +1,10 @@
 package harborwatch.cli.backup;
 
+import harborwatch.control.state.Edits;
+import harborwatch.control.state.Entry;
+import java.util.Set;
+import harborwatch.control.registry.Tables;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.history.BackupEndpoints.Listing;
@@ -130,15 +135,21 @@ final class BackupRunTest {
     }
 
     @Test
-    @KnownBug("edit-just-after-rewind-restored-older")
     void anEditBetweenARewindAndTheNextRunIsWhatIsRestored() throws Exception {
+        edit(Tables.LEVELS, Map.of("cluster", "3"));
+        rowsAfterRun("orders", edit("orders", Map.of("edited", "first", "deleted", "first", "left", "first")));
         ClusterState oldDisk = registry;
-        run(table("orders", Map.of("zone", "first")));
         registry = new Leaps(registry).to(100);
-        run(table("orders", Map.of("zone", "lost")));
+        rowsAfterRun("orders", edit("orders", Map.of("edited", "lost", "left", "lost")));
         registry = new Leaps(oldDisk).to(200);
 
-        assertThat(rowsAfterRun("orders", Map.of("zone", "newest"))).containsEntry("zone", "newest");
+        assertThat(rowsAfterRun("orders", edit("orders", Map.of("edited", "newest"), "deleted")))
+                .isEqualTo(Map.of("edited", "newest", "left", "lost"));
+    }
+
+    private Map<String, String> edit(String table, Map<String, String> puts, String... removals) {
+        registry = registry.after(new Entry(registry.version(), new Change.TableEdit(table, puts, Set.of(removals))));
+        return registry.table(table);
     }
 
     @Test
@@ -315,7 +326,7 @@ final class BackupRunTest {
                 trailsFrom,
                 Gaps.NONE,
                 laterItems,
-                new Leaps(registry).lineage());
+                new Leaps(registry).lineage(), Edits.in(registry));
         return new BackupRun(folder, folder.manifest(), listing, (item, _) -> contents.getOrDefault(item, new byte[0]))
                 .run();
     }

@@ -1,5 +1,7 @@
 package harborwatch.control;
 
+import harborwatch.control.state.Forks;
+
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
@@ -333,7 +335,7 @@ public final class Controller implements LogMachine {
             }
             if (highest == state.version()) {
                 logger.warn("controller-state-too-large bytes={} fix=\"run harbor-watch finalize\"", bytes.length);
-                return new Change.Barrier(term, barriers++);
+return new Forks(state).marked(version);
             }
             // Below level 3 too, if nothing else would mend the log: no earlier release can lead with so large a state.
             for (int offset = 0; offset < bytes.length; offset += Piece.BYTES) {

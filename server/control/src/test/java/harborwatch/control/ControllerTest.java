@@ -235,14 +235,26 @@ final class ControllerTest implements ReplicatedLog, Workers {
         assertThat(entryBytes).allMatch(bytes -> bytes < 1 << 20);
     }
 
-    @Test
-    @KnownBug("large-state-skips-leap-until-finalize")
-    void aLargeStateLeapsAtARestartBeforeTheUpgradeIsFinalized() {
-        ClusterState old = stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40)));
-        StateCopy restarted = restartFrom(old.toBytes());
-        make(put("key", ""));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 9})
+    void twoHistoriesOfALargeStateAreNotMixedBeforeTheUpgradeIsFinalized(int lostChanges) {
+        byte[] old = stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40))).toBytes();
+        StateCopy abandoned = restartFrom(old, 100_001);
+        IntStream.range(0, lostChanges).forEach(change -> make(put("lost " + change, "")));
+        StateCopy away = copyOn(2);
+        away.install(abandoned.get());
+        StateCopy current = restartFrom(old, 700_001);
+        for (String key : List.of("a", "b", "c")) {
+            current.fetch(1, make(put(key, ""))).join();
+        }
 
-        assertThat(restarted.get().version()).isGreaterThan(old.version() + 1000);
+        current.onPeerAt(2, away.get().version());
+        away.fetch(1, current.get().version())
+                .exceptionallyCompose(_ -> away.fetch(1, make(new Request.Sync())))
+                .join();
+
+        assertThat(List.of(current, away))
+                .allSatisfy(each -> assertThat(each.get().table("t")).containsOnlyKeys("a", "b", "c"));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package harborwatch.api.history;
 
+import harborwatch.control.state.Edits;
+
 import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
@@ -93,14 +95,15 @@ public final class BackupEndpoints implements Endpoints {
             long trailsFrom,
             Gaps gaps,
             List<BackupItem> laterItems,
-            Leaps.@Nullable Lineage lineage) {
-        /** Releases up to 0.12.0 give neither of the last two. */
+            Leaps.@Nullable Lineage lineage, Edits edits) {
+        /** Releases up to 0.12.0 give none of the last three. */
         public Listing {
             laterItems = Objects.requireNonNullElse(laterItems, List.of());
-        }
-    }
+edits = Objects.requireNonNullElse(edits, new Edits(Map.of()));
+}
+}
 
-    /** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
+/** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
     public BackupEndpoints(
             String cluster,
             BooleanSupplier ranBefore070,
@@ -161,7 +164,7 @@ public final class BackupEndpoints implements Endpoints {
                             stored.trailsFrom(),
                             stored.gaps(),
                             laterItems,
-                            new Leaps(listed).lineage()));
+                            new Leaps(listed).lineage(), Edits.in(listed)));
                 }));
     }
 

@@ -26,7 +26,7 @@ public enum BackupTable {
     HOLDS("holds", Levels.THIRD),
     LAST_KNOWN("last-known", Levels.THIRD);
 
-    final String table;
+    public final String table;
 
     /** Every release that runs at this level can restore it. The others refuse a whole backup whose items include it. */
     private final int level;

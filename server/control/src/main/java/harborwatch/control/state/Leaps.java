@@ -41,6 +41,12 @@ public record Leaps(ClusterState state) {
             Map.Entry<Long, Long> next = startsByEnd.higherEntry(earlier);
             return earlier <= (next == null ? version : next.getValue());
         }
+
+        /** Every version after this one came after the other was read, whichever history that was of. */
+        public long lastBefore(long other) {
+            Map.Entry<Long, Long> leap = other > version ? startsByEnd.lastEntry() : startsByEnd.higherEntry(other);
+            return leap == null ? other : Math.min(other, leap.getValue());
+        }
     }
 
     public Lineage lineage() {
@@ -51,7 +57,7 @@ public record Leaps(ClusterState state) {
     public boolean descendFrom(ClusterState earlier) {
         NavigableMap<Long, Long> own = startsByEnd();
         Map.Entry<Long, Long> theirLast = new Leaps(earlier).startsByEnd().lastEntry();
-        return lineage().includes(earlier.version())
+        return lineage().includes(earlier.version()) && new Forks(state).markAt(earlier.version()) == new Forks(earlier).markAt(earlier.version())
                 && (theirLast == null
                         || own.containsKey(theirLast.getKey())
                         || (own.size() >= KEPT && theirLast.getKey() < own.firstKey()));

@@ -1,5 +1,9 @@
 package harborwatch.control.state;
 
+import harborwatch.model.Levels;
+import harborwatch.stream.log.ReplicatedLog;
+import harborwatch.control.registry.Tables;
+
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -25,7 +29,8 @@ import java.util.function.Predicate;
 public final class StateCopy {
     private static final String PULL = "state";
     private static final String NEWS = "state-news";
-    private static final int VERSION = 1;
+    private static final String COMPARE = "state-compare";
+private static final int VERSION = 1;
     private static final int IN_PIECES = 2;
     private static final long PULL_TIMEOUT_MS = 3000;
 
@@ -33,6 +38,9 @@ public final class StateCopy {
     private static final long PIECE_TIMEOUT_MS = 60_000;
 
     private static final long NEWS_TIMEOUT_MS = 300;
+
+/** So far ahead that no changes make up for it before the controller has noticed. */
+private static final long RIVALS_LEAD = 1_000;
 
     private final Peers peers;
     private final Executor executor;
@@ -56,6 +64,10 @@ public final class StateCopy {
                 (from, news) -> new Pull(from, versionIn(new ByteReader(news)), false)
                         .run()
                         .thenApply(_ -> news));
+        peers.respond(COMPARE, (_, request) -> {
+            var in = new ByteReader(request);
+            return CompletableFuture.completedFuture(ByteBuffer.allocate(isRival(versionIn(in), in.getLong()) ? 1 : 0));
+        });
     }
 
     public ClusterState get() {
@@ -99,8 +111,8 @@ public final class StateCopy {
 
     /** Completes once this copy holds {@code version}, which the controller's leader has just given as its own. */
     public CompletableFuture<Void> fetch(int leader, long version) {
-        return new Pull(leader, version, true).run().thenRun(() -> {
-            if (!new Leaps(state).lineage().includes(version)) {
+        return new Pull(leader, version, true).run().thenCompose(_ -> isRivalOf(leader, version)).thenAccept(isRival -> {
+if (isRival || !new Leaps(state).lineage().includes(version)) {
                 var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
                 throw new CompletionException(new IOException("this node's state is not of the controller's history"));
             }
@@ -134,8 +146,9 @@ public final class StateCopy {
 
     /** Takes a committed state. */
     public synchronized void install(ClusterState committed) {
-        if (committed.version() > state.version()) {
-            updates.beginAt(committed);
+        long version = committed.version();
+        if (version > state.version() || (version == state.version() && new Forks(committed).markAt(version) != new Forks(state).markAt(version))) {
+updates.beginAt(committed);
             advanceTo(committed);
         }
     }
@@ -146,6 +159,26 @@ public final class StateCopy {
         listeners.forEach(listener -> listener.accept(before, next));
     }
 
+    /** A state that leaps needs no such question, and a leader of 0.12.0 cannot answer it. */
+    private CompletableFuture<Boolean> isRivalOf(int leader, long version) {
+        ClusterState own = state;
+        if (new Upgrade(own).level() >= Levels.THIRD || own.tableChars() < ReplicatedLog.MAX_ENTRY_BYTES / 3) {
+            return CompletableFuture.completedFuture(false);
+        }
+        ByteWriter question = naming(version).putLong(new Forks(own).markAt(version));
+        return peers.request(leader, COMPARE, question.view(), PULL_TIMEOUT_MS)
+                .handle((reply, failure) -> failure == null && reply.hasRemaining());
+    }
+
+    /** Whether another copy has other {@link Forks} than this one had at its version. If so, the controller must leap. */
+    private synchronized boolean isRival(long version, long mark) {
+        boolean isRival = version <= state.version() && new Forks(state).markAt(version) != mark && new Leaps(state).lineage().includes(version);
+        if (isRival && version >= Leaps.lastIn(state.table(Tables.LEAPS))) {
+            rivalVersion = Math.max(rivalVersion, state.version() + RIVALS_LEAD);
+        }
+        return isRival;
+    }
+
     /** Releases up to 0.12.0 name no piece, and pass over the name of one. */
     private ByteBuffer answer(int node, ByteBuffer request) {
         var in = new ByteReader(request);
@@ -154,12 +187,19 @@ public final class StateCopy {
             return ByteBuffer.wrap(updates.allSince(version));
         }
         var out = new ByteWriter().putByte(IN_PIECES);
-        updates.pieceFor(node, version, in.getLong(), in.getVarintAsInt()).write(out);
+        long id = in.getLong();
+        int offset = in.getVarintAsInt();
+        boolean needsAll = in.remaining() > 0 && new Forks(state).markAt(version) != in.getLong();
+        updates.pieceFor(node, version, needsAll, id, offset).write(out);
         return out.view();
     }
 
     private ByteWriter ownVersion() {
-        return new ByteWriter(32).putByte(VERSION).putVarint(state.version());
+        return naming(state.version());
+}
+
+private static ByteWriter naming(long version) {
+return new ByteWriter(64).putByte(VERSION).putVarint(version);
     }
 
     private static long versionIn(ByteReader message) {
@@ -201,8 +241,9 @@ public final class StateCopy {
         }
 
         private CompletableFuture<ByteBuffer> ask(long id, int offset, long timeoutMs) {
-            return peers.request(
-                    node, PULL, ownVersion().putLong(id).putVarint(offset).view(), timeoutMs);
+            ClusterState own = state;
+            ByteWriter request = naming(own.version()).putLong(id).putVarint(offset);
+            return peers.request(node, PULL, request.putLong(new Forks(own).markAt(own.version())).view(), timeoutMs);
         }
 
         private CompletableFuture<Void> onFirstReply(ByteBuffer reply) {

@@ -53,13 +53,13 @@ final class Updates {
 
     /** In one message, which is all that releases up to 0.12.0 can take. */
     byte[] allSince(long version) {
-        return since(version).bytes();
+        return since(version, false).bytes();
     }
 
     /** The piece of an update that a node asks for, or else the first of a new one. */
-    Piece pieceFor(int node, long version, long id, int offset) {
+    Piece pieceFor(int node, long version, boolean needsAll, long id, int offset) {
         Update begun = underWayByNode.getIfPresent(node);
-        Update update = begun != null && begun.id() == id ? begun : since(version);
+        Update update = begun != null && begun.id() == id ? begun : since(version, needsAll);
         Piece piece = Piece.of(update.id(), update.bytes(), update.id() == id ? offset : 0);
         if (piece.isLast()) {
             underWayByNode.asMap().remove(node, update);
@@ -69,12 +69,12 @@ final class Updates {
         return piece;
     }
 
-    private Update since(long version) {
+    private Update since(long version, boolean needsAll) {
         ClusterState newest;
         List<byte[]> entries;
         synchronized (this) {
             newest = state;
-            entries = recent.containsKey(version)
+            entries = !needsAll && recent.containsKey(version)
                     ? List.copyOf(recent.tailMap(version).values())
                     : List.of();
         }
