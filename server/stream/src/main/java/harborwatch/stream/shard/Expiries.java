@@ -1,5 +1,14 @@
 package harborwatch.stream.shard;
 
+import java.util.Comparator;
+import it.unimi.dsi.fastutil.HashCommon;
+import com.google.common.hash.Hashing;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+
 import harborwatch.alerts.Table;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -15,19 +24,22 @@ import java.util.SequencedMap;
 /**
  * The deadlines that a shard has lately answered {@code expired}. They are a row, so that the answer stays final if log
  * time steps back. Each binds only reports of the times and numbers that it refused, so a clock that was far ahead costs
- * no others.
+ * no others. A copy goes with every cell that leaves.
  */
 final class Expiries {
     private static final long SPAN_MS = 30_000;
     private static final int MOST_SPANS = 20;
-    /** Sensors share these, so that the row stays small. */
-    private static final int BUCKETS = 512;
+    /** So many sensors have a slot of their own. Any more share as many again, so that the row stays small. */
+    private static final int SLOTS = 512;
 
-    /** After a step back, an attempt is early until its time comes again. None lies in a socket for longer than this. */
-    private static final long LONGEST_HOLD_MS = Duration.ofMinutes(10).toMillis();
+    private static final int SLOT_NUMBERS = 1 << 21;
 
     private record Span(long deadline, long firstTime, long lastTime) {
-        Span with(Span other) {
+        long distanceTo(Span later) {
+return later.firstTime - lastTime;
+}
+
+Span with(Span other) {
             return new Span(
                     Math.max(deadline, other.deadline),
                     Math.min(firstTime, other.firstTime),
@@ -38,7 +50,7 @@ final class Expiries {
     private final int shard;
     private final Tables tables;
     private final long logTime;
-    private final SequencedMap<Long, Span> spans = new LinkedHashMap<>();
+    private final NavigableMap<Long, Span> spans = new TreeMap<>();
     private final Int2LongMap highestSeqs = new Int2LongLinkedOpenHashMap(0);
     private long highestDeadline = Long.MIN_VALUE;
     private boolean hasChanged;
@@ -48,34 +60,35 @@ final class Expiries {
         this.shard = shard;
         this.tables = tables;
         this.logTime = logTime;
-        TableRow row = tables.get(key());
-        var in = new ByteReader(row == null ? new byte[1] : row.payload());
-        for (int left = in.getCount(); left > 0; left--) {
-            highestSeqs.put(in.getVarintAsInt(), in.getLong());
-        }
-        while (in.remaining() > 0) {
-            long number = in.getLong();
-            var span = new Span(in.getLong(), in.getLong(), in.getLong());
-            if (span.firstTime - logTime > LONGEST_HOLD_MS) {
+        for (TableRow row : List.copyOf(tables.rows(Table.EXPIRIES))) {
+            add(new ByteReader(row.payload()));
+            if (!row.key().equals(keyOf(shard, 0))) {
+                tables.delete(row.key());
                 hasChanged = true;
-            } else {
-                spans.put(number, span);
-                highestDeadline = Math.max(highestDeadline, span.deadline);
             }
         }
+    }
+
+    /** A cell's rows, and with them a copy of its old owner's expiries. */
+    static List<TableRow> addedTo(List<TableRow> rows, Tables tables, int receiver) {
+        Stream<TableRow> copies = tables.rows(Table.EXPIRIES).stream().map(row -> {
+            long part = Hashing.farmHashFingerprint64().hashBytes(row.payload()).asLong() | 1;
+            return TableRow.onShard(keyOf(receiver, part), receiver, row.payload());
+        });
+        return Stream.concat(rows.stream(), copies).toList();
     }
 
     /** Whether a report is too late for its deadline. If so, it stays so. */
     boolean refuses(long deadline, Observations rows, int row) {
         long time = rows.time[row];
         if (logTime > deadline) {
-            highestSeqs.mergeLong(bucketOf(rows.sensor[row]), rows.seq[row], Math::max);
+            raise(slotOf(rows.sensor[row]), rows.seq[row]);
             spans.merge(logTime / SPAN_MS, new Span(deadline, time, time), Span::with);
             hasChanged = true;
             return true;
         }
         return deadline <= highestDeadline
-                && rows.seq[row] <= highestSeqs.getOrDefault(bucketOf(rows.sensor[row]), -1)
+                && rows.seq[row] <= highestSeqIn(slotOf(rows.sensor[row]))
                 && spans.values().stream()
                         .anyMatch(span -> deadline <= span.deadline && time >= span.firstTime && time <= span.lastTime);
     }
@@ -83,23 +96,55 @@ final class Expiries {
     void save() {
         if (hasChanged) {
             while (spans.size() > MOST_SPANS) {
-                spans.pollFirstEntry();
+                joinTheClosestSpans();
             }
             var out = new ByteWriter().putVarint(highestSeqs.size());
-            highestSeqs.forEach((bucket, seq) -> out.putVarint(bucket).putLong(seq));
+            highestSeqs.forEach((slot, seq) -> out.putVarint(slot).putVarint(seq));
             spans.forEach((number, span) -> out.putLong(number)
                     .putLong(span.deadline)
                     .putLong(span.firstTime)
                     .putLong(span.lastTime));
-            tables.put(TableRow.onShard(key(), shard, out.toBytes()));
+            tables.put(TableRow.onShard(keyOf(shard, 0), shard, out.toBytes()));
         }
     }
 
-    private static int bucketOf(String sensor) {
-        return Math.floorMod(sensor.hashCode(), BUCKETS);
+    private void add(ByteReader in) {
+        for (int left = in.getCount(); left > 0; left--) {
+            int slot = in.getVarintAsInt();
+            raise(slot, in.getVarint());
+        }
+        while (in.remaining() > 0) {
+            long number = in.getLong();
+            var span = new Span(in.getLong(), in.getLong(), in.getLong());
+            spans.merge(number, span, Span::with);
+            highestDeadline = Math.max(highestDeadline, span.deadline);
+        }
     }
 
-    private TableRow.Key key() {
-        return new TableRow.Key(Table.EXPIRIES, shard, 0);
+    private void raise(int slot, long seq) {
+        boolean hasRoom = highestSeqs.size() < SLOTS || highestSeqs.containsKey(slot);
+        highestSeqs.mergeLong(hasRoom ? slot : slot % SLOTS, seq, Math::max);
+    }
+
+    private long highestSeqIn(int slot) {
+        return Math.max(highestSeqs.getOrDefault(slot, -1), highestSeqs.getOrDefault(slot % SLOTS, -1));
+    }
+
+    private void joinTheClosestSpans() {
+        List<Long> numbers = List.copyOf(spans.keySet());
+        List<Span> all = List.copyOf(spans.values());
+        int later = IntStream.range(1, all.size()).boxed()
+                .min(Comparator.comparingLong(at -> all.get(at - 1).distanceTo(all.get(at))))
+                .orElseThrow();
+        spans.remove(numbers.get(later - 1));
+        spans.put(numbers.get(later), all.get(later).with(all.get(later - 1)));
+    }
+
+    private static int slotOf(String sensor) {
+        return Math.floorMod(HashCommon.mix(sensor.hashCode()), SLOT_NUMBERS);
+    }
+
+    private static TableRow.Key keyOf(int shard, long part) {
+        return new TableRow.Key(Table.EXPIRIES, shard, part);
     }
 }

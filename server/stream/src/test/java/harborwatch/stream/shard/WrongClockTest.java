@@ -1,5 +1,12 @@
 package harborwatch.stream.shard;
 
+import harborwatch.stream.commit.Cargo;
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
+import harborwatch.stream.message.Message;
+import harborwatch.model.Tables;
+import harborwatch.stream.commit.Transfer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Verify;
@@ -95,7 +102,7 @@ final class WrongClockTest {
     }
 
     @Test
-    @KnownBug("expired-report-saved-after-cell-move")
+    
     void whatHasExpiredStaysSoThoughAnAttemptIsHeldForElevenMinutes() {
         runWithError(660_000, 1_000);
         Observations held = rig.reports("radar", 0, 3, -650_000);
@@ -104,6 +111,24 @@ final class WrongClockTest {
         runWithError(0, 650_000);
 
         assertThat(send(held)).containsOnly(Verdict.EXPIRED);
+    }
+
+    @Test
+    void whatHasExpiredStaysSoForItsCellsNextOwner() {
+        Observations held = rig.reports("radar", 0, 1, 0);
+        rig.deadline = rig.nowMs - 1;
+        assertThat(send(held)).containsOnly(Verdict.EXPIRED);
+        rig.replica.moveCells(CellSet.of(Cells.parent(Cells.leafAt(0, 0), 9)), 1);
+        runWithError(0, 200);
+        rig.replica.receive(new Message.Receipt(0, 1, lastTransfer().number()));
+        runWithError(0, 200);
+
+        var ofReceiver = new Tables(Cargo.decode(lastTransfer().cargo()).rows());
+        assertThat(new Expiries(1, ofReceiver, rig.deadline - 5_000).refuses(rig.deadline, held, 0)).isTrue();
+    }
+
+    private Transfer lastTransfer() {
+        return rig.commits.stream().flatMap(commit -> commit.ledger().transfers().stream()).toList().getLast();
     }
 
     @Test
