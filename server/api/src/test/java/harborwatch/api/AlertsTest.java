@@ -1,5 +1,8 @@
 package harborwatch.api;
 
+import harborwatch.api.access.Access;
+import io.vertx.ext.web.RoutingContext;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.alerts.AlertEndpoints;
@@ -77,7 +80,7 @@ final class AlertsTest {
                         this::submit,
                         _ -> null,
                         () -> Instant.ofEpochMilli(NOW)),
-                new EmergencyEndpoint(source, _ -> null),
+                new EmergencyEndpoint(source, _ -> null), pauses, routes -> routes.post("/v1/corrections", Access.CORRECT, RoutingContext::end),
                 new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW), pauses));
     }
 
@@ -250,6 +253,16 @@ final class AlertsTest {
             pauses.tick();
         }
         assertThat(calls(undated).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void aChangeThatMayHaveLainInAPausedNodeIsNotMade() {
+        pauses.tick();
+        runningMs = 9_000;
+        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}")).statusCode()).isEqualTo(503);
+
+        runningMs = 11_000;
+        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}")).statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package harborwatch.node;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -103,7 +107,11 @@ final class HttpFront implements AutoCloseable {
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final Pauses pauses = new Pauses(Timers::monotonicMs);
-    private final WebhookSender webhooks;
+    
+/** Not an event loop's, whose busy spells would pass for pauses. */
+private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("pauses").daemon().factory());
+
+private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
     private final Overflow overflow;
     private final OldAlerts oldAlerts;
@@ -241,8 +249,7 @@ final class HttpFront implements AutoCloseable {
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, isFinalized),
-                auditLog,
-                new MonitoringEndpoints(
+                auditLog, pauses, new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
                                 .or(warmUp::whyNotReady)
@@ -262,7 +269,7 @@ final class HttpFront implements AutoCloseable {
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         server = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
-        vertx.setPeriodic(Pauses.TICK_MS, _ -> pauses.tick());
+        var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
             var _ = webhooks.send(lowerNodesUp() == 0);
@@ -327,6 +334,7 @@ final class HttpFront implements AutoCloseable {
         Optional.ofNullable(server).ifPresent(ApiServer::shedClients);
         sessionReview.close();
         archive.close();
+ticker.shutdownNow();
         vertx.close().await();
     }
 

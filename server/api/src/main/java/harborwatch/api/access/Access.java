@@ -53,6 +53,11 @@ public enum Access {
         return this == HISTORY || this == HISTORY_IN_AREA || this == BACKUP;
     }
 
+    /** Whether a request that is no GET sets something that another may set otherwise. */
+    public boolean isForChanges() {
+        return this == WRITE || this == ACKNOWLEDGE || this == CORRECT || this == MANAGE;
+    }
+
     /** Whether a request that is no GET belongs in the audit log. */
     public boolean isForDeeds() {
         return this != PUBLIC && this != ANY_TOKEN && this != WRITE;

@@ -1,5 +1,7 @@
 package harborwatch.api.alerts;
 
+import harborwatch.alerts.BackedUpCases;
+
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertDraft;
@@ -26,7 +28,7 @@ public final class LostAlerts {
             } else if (!is.equals(was)) {
                 Restore earlier = decode(was);
                 Restore later = decode(is);
-                Alert both = merged(earlier.alert(), later.alert());
+                Alert both = merged(earlier.alert(), later);
                 if (!both.equals(later.alert())) {
                     byte[] itsCase = (both.isClosed() == later.alert().isClosed() ? later : earlier).itsCase();
                     lost.put(id, Base64.getEncoder().encodeToString(new Restore(both, itsCase).encode()));
@@ -36,9 +38,12 @@ public final class LostAlerts {
         return lost;
     }
 
-    private static Alert merged(Alert earlier, Alert later) {
-        // Whoever closed it did not see a later escalation.
-        boolean staysClosed = earlier.isClosed() && !later.isClosed() && later.escalatedIn() <= earlier.escalatedIn();
+    private static Alert merged(Alert earlier, Restore current) {
+        Alert later = current.alert();
+        Alert.Mark close = earlier.closed();
+        // Whoever closed it did not see a later escalation or call.
+        boolean staysClosed = close != null && !later.isClosed() && later.escalatedIn() <= earlier.escalatedIn()
+                && !BackedUpCases.wasCalledAfter(current, close.timeMs());
         AlertDraft both = (staysClosed ? earlier : later).draft();
         both.notes.addAll(Stream.concat(earlier.notes().stream(), later.notes().stream())
                 .filter(note -> !note.by().equals(Alert.SYSTEM) && !both.notes.contains(note))

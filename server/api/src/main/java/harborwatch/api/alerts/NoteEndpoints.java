@@ -154,7 +154,7 @@ public record NoteEndpoints(
         Replies.when(
                 request,
                 trailIn(request).thenCompose(trail -> {
-                    Routes.checkAgain(request);
+                    Routes.checkBeforeChange(request);
                     return save(trail, by, text, forS);
                 }),
                 note -> Replies.json(request, note));

@@ -68,7 +68,7 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
     private void release(RoutingContext request) {
         String id = idIn(request);
         Replies.when(request, holds.registry().sync(), _ -> {
-            Routes.checkAgain(request);
+            Routes.checkBeforeChange(request);
             listAfter(request, "released", holds.release(id, clock.millis()));
         });
     }

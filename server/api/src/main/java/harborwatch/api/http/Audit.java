@@ -66,7 +66,7 @@ final class Audit {
         Replies.when(context, recorded, _ -> {
             // A handler gives back what it holds when the request ends, which must still be to come.
             if (!context.response().closed()) {
-                Routes.checkAgain(context);
+                Routes.checkBeforeChange(context);
                 doIt.run();
             }
         });

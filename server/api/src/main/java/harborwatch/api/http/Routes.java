@@ -38,6 +38,7 @@ public final class Routes {
     private static final String CALLER = "caller";
     private static final String ACCESS = "access";
     private static final String CHECK = "check";
+private static final String WAS_HELD = "was-held";
 
     private final Router router;
     private final TokenCheck check;
@@ -48,6 +49,7 @@ public final class Routes {
     private final Audit audit = new Audit();
     private final List<OpenApi.Route> added = new ArrayList<>();
     private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
+private volatile Supplier<BooleanSupplier> pauseWatch = () -> () -> false;
 
     Routes(Router router, Tokens tokens, Connections connections, Subscriptions subscriptions, ClientMemory memory) {
         this.router = router;
@@ -77,6 +79,20 @@ public final class Routes {
         if (check != null) {
             check.run();
         }
+    }
+
+    /** The same just before a change. One that has lain in a paused node could undo a later one. */
+    public static void checkBeforeChange(RoutingContext request) {
+checkAgain(request);
+        BooleanSupplier wasHeld = request.get(WAS_HELD);
+        if (wasHeld != null && wasHeld.getAsBoolean()) {
+            throw new ApiException(503, "this node has stood still, so this change may be out of date; send it again if it is not");
+        }
+    }
+
+    /** The watch is called as each request is read. What it gives tells later whether a pause may have held that request. */
+    public void refuseHeldChanges(Supplier<BooleanSupplier> watch) {
+        pauseWatch = watch;
     }
 
     /** A path names its parameters as in {@code /v1/tracks/:id}. */
@@ -185,7 +201,11 @@ public final class Routes {
 
     private Route add(HttpMethod method, String path, Access access) {
         added.add(new OpenApi.Route(method, path, access));
-        Route route = checkToken(router.route(method, path), access).handler(connections::admit);
+        Route route = router.route(method, path);
+        if (!method.equals(HttpMethod.GET) && access.isForChanges()) {
+            route.handler(request -> request.put(WAS_HELD, pauseWatch.get()).next());
+        }
+        checkToken(route, access).handler(connections::admit);
         return access.isAudited() ? route.handler(audit::recordRead) : route;
     }
 

@@ -117,7 +117,7 @@ public final class CorrectionEndpoint implements Endpoints {
     private CompletableFuture<Map<String, Object>> carryOut(
             Correction correction, TrackList track, RoutingContext request) {
         // Finding the tracks can take seconds.
-        Routes.checkAgain(request);
+        Routes.checkBeforeChange(request);
         Grant caller = Routes.caller(request);
         TrackRows rows = track.rows();
         boolean removes = correction.action() == Action.MERGE || correction.action() == Action.END;

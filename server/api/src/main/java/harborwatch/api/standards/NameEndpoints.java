@@ -70,7 +70,7 @@ public final class NameEndpoints implements Endpoints {
         }
         List<Grant> valid =
                 tokens.all().stream().filter(grant -> !tokens.hasExpired(grant)).toList();
-        var post = new NameWriter.Post(names, Routes.caller(request), valid, () -> Routes.checkAgain(request));
+        var post = new NameWriter.Post(names, Routes.caller(request), valid, () -> Routes.checkBeforeChange(request));
         Runnable release = posts.acquire(request);
         // A node that has just been cut off would else go on showing the old name.
         var shown = directory

@@ -177,7 +177,7 @@ public final class ZoneEndpoints implements Endpoints {
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
-        Routes.checkAgain(request);
+        Routes.checkBeforeChange(request);
         Params.refuseParameters(request, Precondition.PARAMETER);
         if (!editions.areAllowed()) {
             throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
