@@ -74,3 +74,12 @@ Other independent readers went through the tests that the fixes of the rules, th
 
 `NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive` now has a second radar or other named ships. Its first set-up is kept, as the test of [a bug that cannot be mended](bugs/lone-dark-boat-abeam-stays-unconfirmed.md).
 - `AlertDeskTest`'s cancellation beside a silent shard now gets 503 first, and `CountingKeeper` [knows an arrival by its key](bugs/row-deleted-as-cells-move-on-narrow-links.md).
+
+## With the fixes of what is kept, and of sessions
+
+- `AuditLogTest`, `OldAlertsTest` and `WebhookSenderTest` expected a loss with no archive. They now fill the overflow to get their gap, and the case in which a shard kept an alert for a webhook is gone with that rule.
+- `HandshakesTest` wanted one of a thousand handshakes in a row refused. It now wants a flood paced, its excess refused, and another address let in.
+- `ControllerTest`'s large state had to leap. Now its two histories must not mix.
+- `StateKeeperTest`'s unmarked sign-out has real leaps and sessions' rows, and `BackupRunTest`'s late edit goes through the state. Both check more.
+- `SessionsTest` does not count a probe as a question about a session.
+- `ErasTest` and `FirstEraTest` compare in the new units, with the same bounds.

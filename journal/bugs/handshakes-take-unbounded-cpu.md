@@ -1,9 +1,11 @@
 # TLS handshakes from a client with no token can take any amount of CPU
 
-- State: open
+- State: fixed
 - Kind: access
 - Found by: a review of the manual
-- Test: `HandshakesTest.aClientThatOnlyShakesHandsIsTurnedAway`
+- Test: `HandshakesTest.aFloodIsPacedAndItsExcessTurnedAwayWhileAnotherAddressGetsIn`
 
-Only the number of event loops bounds them. Vert.x tells of a connection after its handshake, so a budget would have to go into the transport's acceptor.
-It could go by nothing but the address. Behind a proxy or a shared address, one client with no token could then keep everyone from connecting, which is worse. It has not been built.
+Only the number of event loops bounded them. A node now begins 1,000 a second, and leaves the others unread in their sockets. Addresses take turns, and one may have half of the free places, of 10,000.
+A budget for each address would have shut out everyone behind a proxy. With a queue they only wait, unless the flood keeps 5,000 connections open.
+
+**It costs** a second for each thousand clients that connect at once, beyond the first thousand.

@@ -1,9 +1,11 @@
 # Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks
 
-- State: open
+- State: fixed
 - Kind: data
 - Found by: a reading of the controller
-- Test: `ControllerTest.aLargeStateLeapsAtARestartBeforeTheUpgradeIsFinalized`
+- Test: `ControllerTest.twoHistoriesOfALargeStateAreNotMixedBeforeTheUpgradeIsFinalized`
 
-Such a state [skips its leap](many-zones-crash-every-node.md), since 0.12.0 reads no leap but the whole state. A newer disk that
-returns then shares versions with the others. Only 0.12.0 lets zones grow so far below level 3.
+Such a state [skips its leap](many-zones-crash-every-node.md), since 0.12.0 reads no leap but the whole state. A newer disk that returned then shared versions with the others.
+
+It now begins each restart with a random mark in a table (`Forks`), which 0.12.0 can read. A node names its marks when it asks for entries, and when the controller confirms it. If they differ, it gets the whole state,
+and the controller leaps in pieces, as after any other rewind of such a state. Leaping at every restart would have closed the way back.

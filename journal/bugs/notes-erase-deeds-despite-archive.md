@@ -6,4 +6,4 @@
 - Test: `AuditLogTest.aFloodDropsNothingWhileTheArchiveWorks`
 
 2,000 long notes filled the registry's share between two tidyings, and the oldest quarter went. `SavedDeeds` now hands deeds to the archive once the share is a quarter full, and waits for it when it is full.
-With no working archive, the largest user gives way, by name and then by token. See also [what remains](own-deeds-pushed-out-without-archive.md).
+With no working archive, they go to the [overflow](own-deeds-pushed-out-without-archive.md).

@@ -30,4 +30,4 @@ Making the returning replica lower its term would have needed every rule that co
 
 **What it costs.** The first election of an era takes one more canvass, about 0.1 s. A returning disk with higher terms costs one election, and may count as a vouch, which gives tracks new ids.
 Two boots from one snapshot draw the same era about once in two million. Until `finalize`, eras follow a clock that is ahead of the disk, since 0.12.0 knows no other order,
-which [leaves a gap](same-boot-second-before-finalize.md).
+which [left a gap](same-boot-second-before-finalize.md).

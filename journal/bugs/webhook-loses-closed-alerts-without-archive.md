@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: data
 - Found by: an independent test of the limits
-- Test: `WebhookSenderTest.withNoArchiveAShardKeepsAnAlertUntilItHasArrived`
+- Test: `WebhookSenderTest.withNoArchiveEveryAlertArrives`
 
-A shard dropped them whether or not they had been delivered. It now keeps those that a webhook is owed, as it does while an archive fails, [up to 40,000 more](closed-alerts-lost-without-archive.md).
+A shard dropped them whether or not they had been delivered. They now go to the [overflow](closed-alerts-lost-without-archive.md).

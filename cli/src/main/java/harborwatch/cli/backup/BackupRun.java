@@ -1,8 +1,7 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.history.BackupTable;
-
 import harborwatch.api.history.BackupEndpoints.Listing;
+import harborwatch.api.history.BackupTable;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
 import harborwatch.history.ItemVersions;
@@ -191,7 +190,8 @@ final class BackupRun {
             List<byte[]> parts =
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
-                var former = new FormerEntries(folder, List.copyOf(versions), before.time(), isRewound(), this::wasEditedSince);
+                var former = new FormerEntries(
+                        folder, List.copyOf(versions), before.time(), isRewound(), this::wasEditedSince);
                 versions.clear();
                 versions.addAll(former.beside(item, parts, keys -> lostRows.put(item.id(), keys)));
                 return;

@@ -1,7 +1,5 @@
 package harborwatch.cli.backup;
 
-import java.util.function.BiPredicate;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import harborwatch.api.alerts.LostAlerts;
@@ -18,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
  * @param wasEdited whether a row is known to have been put or deleted since then
  */
-record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlierAt, boolean isRewound, BiPredicate<BackupTable, String> wasEdited) {
+record FormerEntries(
+        BackupFolder folder,
+        List<BackupItem> earlier,
+        long earlierAt,
+        boolean isRewound,
+        BiPredicate<BackupTable, String> wasEdited) {
     private static final String FORMER = "before-";
 
     /** A restored cluster must have room for them all, and for its tokens. */
@@ -92,14 +96,17 @@ record FormerEntries(BackupFolder folder, List<BackupItem> earlier, long earlier
     }
 
     /** A lost row stays until the cluster changes its key. */
-    private List<Map.Entry<String, String>> lostRows(BackupTable kind, Map<String, String> last,
+    private List<Map.Entry<String, String>> lostRows(
+            BackupTable kind,
+            Map<String, String> last,
             Map<String, String> lost,
             Map<String, String> now,
             Consumer<List<String>> onLost) {
         Predicate<String> hasChanged = key -> !Objects.equals(last.get(key), now.get(key));
         lost.keySet().removeIf(key -> wasEdited.test(kind, key));
-if (isRewound) {
-Map<String, String> newly = Maps.filterKeys(last, key -> hasChanged.test(key) && !wasEdited.test(kind, key));
+        if (isRewound) {
+            Map<String, String> newly =
+                    Maps.filterKeys(last, key -> hasChanged.test(key) && !wasEdited.test(kind, key));
             lost.putAll(newly);
             if (!newly.isEmpty()) {
                 onLost.accept(newly.keySet().stream().sorted().toList());

@@ -1,15 +1,12 @@
 package harborwatch.cli.backup;
 
-import harborwatch.control.state.Edits;
-import harborwatch.control.state.Entry;
-import java.util.Set;
-import harborwatch.control.registry.Tables;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Edits;
+import harborwatch.control.state.Entry;
 import harborwatch.control.state.Leaps;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.BackupItem;
@@ -27,7 +24,6 @@ import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +35,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,7 +133,7 @@ final class BackupRunTest {
 
     @Test
     void anEditBetweenARewindAndTheNextRunIsWhatIsRestored() throws Exception {
-        edit(Tables.LEVELS, Map.of("cluster", "3"));
+
         rowsAfterRun("orders", edit("orders", Map.of("edited", "first", "deleted", "first", "left", "first")));
         ClusterState oldDisk = registry;
         registry = new Leaps(registry).to(100);
@@ -326,7 +323,8 @@ final class BackupRunTest {
                 trailsFrom,
                 Gaps.NONE,
                 laterItems,
-                new Leaps(registry).lineage(), Edits.in(registry));
+                new Leaps(registry).lineage(),
+                Edits.in(registry));
         return new BackupRun(folder, folder.manifest(), listing, (item, _) -> contents.getOrDefault(item, new byte[0]))
                 .run();
     }

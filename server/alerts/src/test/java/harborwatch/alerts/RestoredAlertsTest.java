@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.Coast.Ship;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertCommand.Hear;
@@ -95,6 +96,20 @@ final class RestoredAlertsTest {
         coast.pass(3_000);
 
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.acknowledged() != null);
+    }
+
+    @Test
+    void aBackupCanTellThatACallHasJoinedAnAlertSinceSomeTime() {
+        coast.tell(0, word(true, "dsc", 290));
+        coast.tell(0, word(true, "dsc", 299));
+        byte[] itsCase = coast.tell(0, new AlertCommand.Recall(false, Long.MIN_VALUE))
+                .recalled()
+                .getFirst()
+                .payload();
+        var backedUp = new AlertCommand.Restore(coast.only(), itsCase);
+
+        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 295_000)).isTrue();
+        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 299_500)).isFalse();
     }
 
     private Hear word(boolean calls, String sensor, int second) {

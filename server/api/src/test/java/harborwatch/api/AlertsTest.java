@@ -1,10 +1,8 @@
 package harborwatch.api;
 
-import harborwatch.api.access.Access;
-import io.vertx.ext.web.RoutingContext;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.access.Access;
 import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
@@ -27,6 +25,7 @@ import harborwatch.picture.alerts.AlertLines;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.Subscriber;
+import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
@@ -80,7 +79,9 @@ final class AlertsTest {
                         this::submit,
                         _ -> null,
                         () -> Instant.ofEpochMilli(NOW)),
-                new EmergencyEndpoint(source, _ -> null), pauses, routes -> routes.post("/v1/corrections", Access.CORRECT, RoutingContext::end),
+                new EmergencyEndpoint(source, _ -> null),
+                pauses,
+                routes -> routes.post("/v1/corrections", Access.CORRECT, RoutingContext::end),
                 new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW), pauses));
     }
 
@@ -259,10 +260,14 @@ final class AlertsTest {
     void aChangeThatMayHaveLainInAPausedNodeIsNotMade() {
         pauses.tick();
         runningMs = 9_000;
-        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}")).statusCode()).isEqualTo(503);
+        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}"))
+                        .statusCode())
+                .isEqualTo(503);
 
         runningMs = 11_000;
-        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}")).statusCode()).isEqualTo(200);
+        assertThat(server.send(server.post("/v1/corrections", TestServer.ADMIN, "{}"))
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package harborwatch.control;
 
-import harborwatch.control.state.Forks;
-
 import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.Probation;
@@ -11,6 +9,7 @@ import harborwatch.control.state.Assembly;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
+import harborwatch.control.state.Forks;
 import harborwatch.control.state.Leaps;
 import harborwatch.control.state.Piece;
 import harborwatch.control.state.StateCopy;
@@ -335,7 +334,7 @@ public final class Controller implements LogMachine {
             }
             if (highest == state.version()) {
                 logger.warn("controller-state-too-large bytes={} fix=\"run harbor-watch finalize\"", bytes.length);
-return new Forks(state).marked(version);
+                return new Forks(state).marked(version);
             }
             // Below level 3 too, if nothing else would mend the log: no earlier release can lead with so large a state.
             for (int offset = 0; offset < bytes.length; offset += Piece.BYTES) {

@@ -21,7 +21,6 @@ import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
-import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -238,7 +237,8 @@ final class ControllerTest implements ReplicatedLog, Workers {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 9})
     void twoHistoriesOfALargeStateAreNotMixedBeforeTheUpgradeIsFinalized(int lostChanges) {
-        byte[] old = stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40))).toBytes();
+        byte[] old =
+                stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40))).toBytes();
         StateCopy abandoned = restartFrom(old, 100_001);
         IntStream.range(0, lostChanges).forEach(change -> make(put("lost " + change, "")));
         StateCopy away = copyOn(2);

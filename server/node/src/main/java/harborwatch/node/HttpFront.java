@@ -1,9 +1,5 @@
 package harborwatch.node;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
@@ -82,6 +78,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -107,11 +106,12 @@ final class HttpFront implements AutoCloseable {
     private final SensorEndpoints sensors;
     private final ListedCalls listedCalls;
     private final Pauses pauses = new Pauses(Timers::monotonicMs);
-    
-/** Not an event loop's, whose busy spells would pass for pauses. */
-private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("pauses").daemon().factory());
 
-private final WebhookSender webhooks;
+    /** Not an event loop's, whose busy spells would pass for pauses. */
+    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("pauses").daemon().factory());
+
+    private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
     private final Overflow overflow;
     private final OldAlerts oldAlerts;
@@ -249,7 +249,9 @@ private final WebhookSender webhooks;
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, isFinalized),
-                auditLog, pauses, new MonitoringEndpoints(
+                auditLog,
+                pauses,
+                new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
                                 .or(warmUp::whyNotReady)
@@ -334,7 +336,7 @@ private final WebhookSender webhooks;
         Optional.ofNullable(server).ifPresent(ApiServer::shedClients);
         sessionReview.close();
         archive.close();
-ticker.shutdownNow();
+        ticker.shutdownNow();
         vertx.close().await();
     }
 

@@ -1,8 +1,7 @@
 package harborwatch.node;
 
-import harborwatch.api.people.Sessions;
-
 import harborwatch.api.access.Tokens;
+import harborwatch.api.people.Sessions;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;

@@ -1,7 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.control.state.Leaps;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Grant;
@@ -10,11 +8,11 @@ import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
+import harborwatch.control.state.Leaps;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -67,13 +65,13 @@ final class StateKeeperTest {
 
     @Test
     void aSignOutThatARewoundControllerLacksIsGivenToItAgain() {
-                var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
+        var session = new Grant("session", "officer", Role.OFFICER, List.of(), 1, 2, Bbox.WORLD, List.of(), true);
         ClusterState signedIn = edited(ISSUED, Tables.TOKENS, session.hash(), session.encode());
         ClusterState signedOut = signedIn.after(
                 new Entry(signedIn.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of(session.hash()))));
-        
-            signedOut = edited(signedOut, Tables.ENDED_SESSIONS, session.hash(), "1");
-        
+
+        signedOut = edited(signedOut, Tables.ENDED_SESSIONS, session.hash(), "1");
+
         var resumed = new ClusterState(1L << 40, signedIn.topology(), signedIn.tables());
         assertThat(new StateKeeper(file, signedOut, () -> 0).revocationsMissingFrom(resumed))
                 .isNotEmpty();
@@ -82,19 +80,21 @@ final class StateKeeperTest {
     @Test
     void soIsASignOutWhoseMarkIsGone() {
         ClusterState oldDisk = signedIn(signedIn(new Leaps(ISSUED).to(1L << 30), "left"), "stayed");
-        ClusterState own = oldDisk.after(new Entry(oldDisk.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of("left"))));
+        ClusterState own = oldDisk.after(
+                new Entry(oldDisk.version(), new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of("left"))));
         var keeper = new StateKeeper(file, own, () -> 0);
 
         assertThat(keeper.revocationsMissingFrom(signedIn(new Leaps(oldDisk).to(1L << 40), "came since")))
                 .containsExactly(new Change.TableEdit(Tables.TOKENS, Map.of(), Set.of("left")));
-        assertThat(keeper.revocationsMissingFrom(new Leaps(signedIn(own, "came while it was away")).to(1L << 40))).isEmpty();
+        assertThat(keeper.revocationsMissingFrom(new Leaps(signedIn(own, "came while it was away")).to(1L << 40)))
+                .isEmpty();
     }
 
     private static ClusterState signedIn(ClusterState state, String hash) {
-        String row = "{'vouched_ms':1,'start':{'page':'/','leap':%d}}".formatted(Leaps.lastIn(state.table(Tables.LEAPS)));
+        String row =
+                "{'vouched_ms':1,'start':{'page':'/','leap':%d}}".formatted(Leaps.lastIn(state.table(Tables.LEAPS)));
         return edited(edited(state, "sessions", hash, row.replace('\'', '"')), Tables.TOKENS, hash, "grant");
     }
-
 
     private ClusterState saved() throws IOException {
         return file.open().orElseThrow();

@@ -38,9 +38,9 @@ public final class Eras {
     private static final long AGES_FOR_A_SLOW_CLOCK = 60 * VOUCHES_COUNTED;
 
     /** Ten seconds', which is less than it takes to put every disk back and boot again. */
-private static final long AGES_AHEAD = 10 * VOUCHES_COUNTED;
+    private static final long AGES_AHEAD = 10 * VOUCHES_COUNTED;
 
-private Eras() {}
+    private Eras() {}
 
     public static long of(long term) {
         long later = Math.floorDiv(term % TERMS - TERMS_OF_A_FIRST_ERA, TERMS_OF_A_LATER_ERA) + 1;
@@ -78,7 +78,8 @@ private Eras() {}
         boolean isEmpty = end.equals(LogEnd.EMPTY);
         long last = ageOf(end.term());
         long vouches = isEmpty || hasVouchBetween(of(end.term()), of(term)) ? last + 1 : last;
-        // A wide draw from age 0 stays far behind the clock. One from a later age could pass it, which 0.12.0 cannot bear.
+        // A wide draw from age 0 stays far behind the clock. One from a later age could pass it, which 0.12.0 cannot
+        // bear.
         if (epochMs == 0 || (isEmpty && ageOf(term) == 0)) {
             long spread = Math.max(1, (AGES_OF_15_DIGITS - ageOf(term)) / SHARES);
             return begin(term, ageOf(term) + random.nextLong(spread), vouches);

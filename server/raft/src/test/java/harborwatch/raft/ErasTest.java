@@ -2,7 +2,6 @@ package harborwatch.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,13 +19,11 @@ final class ErasTest {
     }
 
     @Test
-    
     void soDoThoseWhoseClocksReadTheSameSecondBeforeTheUpgradeIsFinalized() {
         assertThat(drawnAt(BEGAN_MS + HOUR_MS, 1)).isNotEqualTo(drawnAt(BEGAN_MS + HOUR_MS, 2));
     }
 
     @Test
-    
     void untilThenASlowClockDrawsNoEraBeyondTheTrueTime() {
         assertThat(drawnAt(BEGAN_MS - HOUR_MS, 1)).isLessThanOrEqualTo(Eras.firstIn(Eras.at(BEGAN_MS + HOUR_MS)));
     }

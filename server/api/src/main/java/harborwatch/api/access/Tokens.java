@@ -1,7 +1,5 @@
 package harborwatch.api.access;
 
-import com.google.common.collect.Sets;
-
 import static harborwatch.control.registry.Tables.ENDED_SESSIONS;
 import static harborwatch.control.registry.Tables.FOUNDING_TOKEN;
 import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
@@ -9,6 +7,7 @@ import static harborwatch.control.registry.Tables.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import harborwatch.api.http.ApiException;
 import harborwatch.control.registry.Registry;
@@ -91,7 +90,8 @@ public final class Tokens {
                         now.containsKey(hash) && !after.table(ENDED_SESSIONS).containsKey(hash))
                 .collect(Collectors.toSet());
         return Stream.of(
-                        new Change.TableEdit(TOKENS, issued, Sets.union(sessions, revived).immutableCopy()),
+                        new Change.TableEdit(
+                                TOKENS, issued, Sets.union(sessions, revived).immutableCopy()),
                         new Change.TableEdit(REVOKED_FOUNDING_TOKENS, founders, Set.of()))
                 .filter(edit -> !edit.puts().isEmpty() || !edit.removals().isEmpty())
                 .toList();

@@ -1,7 +1,6 @@
 package harborwatch.api.alerts;
 
 import harborwatch.alerts.BackedUpCases;
-
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.AlertDraft;
@@ -42,7 +41,9 @@ public final class LostAlerts {
         Alert later = current.alert();
         Alert.Mark close = earlier.closed();
         // Whoever closed it did not see a later escalation or call.
-        boolean staysClosed = close != null && !later.isClosed() && later.escalatedIn() <= earlier.escalatedIn()
+        boolean staysClosed = close != null
+                && !later.isClosed()
+                && later.escalatedIn() <= earlier.escalatedIn()
                 && !BackedUpCases.wasCalledAfter(current, close.timeMs());
         AlertDraft both = (staysClosed ? earlier : later).draft();
         both.notes.addAll(Stream.concat(earlier.notes().stream(), later.notes().stream())

@@ -2,7 +2,6 @@ package harborwatch.api.alerts;
 
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Routes;
-
 import java.util.function.LongSupplier;
 
 /** Notices when this process has stood still, so that a request may have waited unread for any time. Thread-safe. */
@@ -20,7 +19,7 @@ public final class Pauses implements Endpoints {
     private final LongSupplier monotonicMs;
     private long tickedMs;
     private long caughtUpMs;
-private long allReadMs = Long.MIN_VALUE;
+    private long allReadMs = Long.MIN_VALUE;
     private boolean hasTicked;
 
     public Pauses(LongSupplier monotonicMs) {
@@ -42,9 +41,9 @@ private long allReadMs = Long.MIN_VALUE;
             caughtUpMs = nowMs + BACKLOG_MS;
         }
         if (hasTicked && nowMs - tickedMs > LONG_MS) {
-allReadMs = nowMs + LONG_MS;
-}
-hasTicked = true;
+            allReadMs = nowMs + LONG_MS;
+        }
+        hasTicked = true;
         tickedMs = nowMs;
     }
 

@@ -1,7 +1,5 @@
 package harborwatch.api.history;
 
-import harborwatch.control.state.Edits;
-
 import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
@@ -18,6 +16,7 @@ import harborwatch.api.people.SavedDeeds;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Edits;
 import harborwatch.control.state.Leaps;
 import harborwatch.control.state.Upgrade;
 import harborwatch.history.BackupItem;
@@ -95,15 +94,16 @@ public final class BackupEndpoints implements Endpoints {
             long trailsFrom,
             Gaps gaps,
             List<BackupItem> laterItems,
-            Leaps.@Nullable Lineage lineage, Edits edits) {
+            Leaps.@Nullable Lineage lineage,
+            Edits edits) {
         /** Releases up to 0.12.0 give none of the last three. */
         public Listing {
             laterItems = Objects.requireNonNullElse(laterItems, List.of());
-edits = Objects.requireNonNullElse(edits, new Edits(Map.of()));
-}
-}
+            edits = Objects.requireNonNullElse(edits, new Edits(Map.of()));
+        }
+    }
 
-/** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
+    /** {@code ranBefore070} is whether a release before 0.7.0 founded the cluster. */
     public BackupEndpoints(
             String cluster,
             BooleanSupplier ranBefore070,
@@ -164,7 +164,8 @@ edits = Objects.requireNonNullElse(edits, new Edits(Map.of()));
                             stored.trailsFrom(),
                             stored.gaps(),
                             laterItems,
-                            new Leaps(listed).lineage(), Edits.in(listed)));
+                            new Leaps(listed).lineage(),
+                            Edits.in(listed)));
                 }));
     }
 

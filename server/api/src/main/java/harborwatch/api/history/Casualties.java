@@ -1,5 +1,6 @@
 package harborwatch.api.history;
 
+import harborwatch.history.Chunk;
 import harborwatch.history.History;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
@@ -9,17 +10,24 @@ import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.Status;
 import harborwatch.model.alert.Alert;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Finds a casualty's way in history: its track's trail, and its late positions, which are on no trail. */
+/** Finds a casualty's way in history: the trails of its track and of its earlier ones, and its late positions, which are on no trail. */
 record Casualties(History history) implements DistressHolds.Trails {
+    private static final int MOST_TRACKS = 10;
+
     static Bbox boxAt(int latE7, int lonE7) {
         return new Bbox(lonE7, latE7, lonE7, latE7);
     }
@@ -29,11 +37,11 @@ record Casualties(History history) implements DistressHolds.Trails {
         return CompletableFuture.supplyAsync(
                 () -> {
                     var places = new ArrayList<Bbox>();
-                    if (alert.track() != 0) {
-                        history
-                                .trail(alert.track(), OptionalLong.of(span.from()), OptionalLong.of(span.to()))
-                                .join()
-                                .stream()
+                    for (long track : tracksOf(
+                            alert,
+                            span,
+                            search -> history.tracksOf(search).join().tracks())) {
+                        history.trail(track, OptionalLong.of(span.from()), OptionalLong.of(span.to())).join().stream()
                                 .flatMap(trail -> trail.track().points().stream())
                                 .forEach(point -> places.add(boxAt(10 * point.latE6(), 10 * point.lonE6())));
                     }
@@ -42,6 +50,21 @@ record Casualties(History history) implements DistressHolds.Trails {
                     return places;
                 },
                 Thread::startVirtualThread);
+    }
+
+    /** Earlier tracks are sought only as its way is read from the start, which it is again whenever it has a new one. */
+    static Set<Long> tracksOf(Alert alert, Period span, Function<History.Search, List<Chunk>> find) {
+        String identity = alert.identity();
+        Stream<Long> earlier = identity == null || span.from() > DistressHolds.startOf(alert)
+                ? Stream.empty()
+                : find.apply(new History.Search(identity, new LinkedHashMap<>(), MOST_TRACKS)).stream()
+                        .filter(track -> identity.equals(track.identity())
+                                && track.last().status(0) == Status.ENDED
+                                && track.last().time(0) >= span.from())
+                        .map(Chunk::id);
+        return Stream.concat(Stream.of(alert.track()), earlier)
+                .filter(id -> id != 0)
+                .collect(Collectors.toSet());
     }
 
     /** Of those that came in a span, the ones that were measured since its hold began. */

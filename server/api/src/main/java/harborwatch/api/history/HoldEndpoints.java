@@ -57,7 +57,7 @@ record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) imple
         listAfter(
                 request,
                 "placed",
-                holds.put(new Holds.Hold(
+                holds.place(new Holds.Hold(
                         id,
                         new Extent(box, period),
                         note,

@@ -59,13 +59,13 @@ final class HoldPlan {
         return unneededMarks;
     }
 
-    /** What a supervisor has changed or released stays so. */
+    /** What a supervisor has narrowed or released stays so. */
     void cover(Alert alert, Period period, List<Bbox> boxes) {
         List<Hold> own = holdsOf(alert);
         own.forEach(hold -> unneededMarks.remove(hold.id()));
-        if (own.isEmpty() || own.stream().anyMatch(HoldPlan::isAutomatic)) {
+        if (own.isEmpty() || own.stream().anyMatch(Hold::isAutomatic)) {
             own.stream()
-                    .filter(HoldPlan::isAutomatic)
+                    .filter(Hold::isAutomatic)
                     .forEach(hold -> grow(hold, new Extent(hold.extent().box(), period), false));
             boxes.forEach(box -> cover(alert, new Extent(box, period)));
         }
@@ -73,16 +73,17 @@ final class HoldPlan {
 
     private void cover(Alert alert, Extent wanted) {
         List<Hold> own = holdsOf(alert);
-        List<Hold> lasting = mayGoBack && !own.isEmpty() && isAutomatic(own.getFirst()) && !isAsFirstHeld(alert, wanted)
-                ? own.subList(1, own.size())
-                : own;
+        List<Hold> lasting =
+                mayGoBack && !own.isEmpty() && own.getFirst().isAutomatic() && !isAsFirstHeld(alert, wanted)
+                        ? own.subList(1, own.size())
+                        : own;
         if (lasting.stream()
                         .anyMatch(hold ->
                                 !hold.bbox().isEmpty() && hold.extent().box().encloses(wanted.box()))
                 || (own.isEmpty() && isInASharedHold(alert, wanted))) {
             return;
         }
-        List<Hold> growing = lasting.stream().filter(HoldPlan::isAutomatic).toList();
+        List<Hold> growing = lasting.stream().filter(Hold::isAutomatic).toList();
         Optional<Hold> near =
                 nearest(growing.stream().filter(hold -> reachOf(hold).intersects(wanted.box())), wanted);
         String sensor = sensorOf(alert);
@@ -138,7 +139,7 @@ final class HoldPlan {
 
     private void index(Hold hold) {
         holds.put(hold.id(), hold);
-        if (isAutomatic(hold)) {
+        if (hold.isAutomatic()) {
             idsBySensor.put(Strings.nullToEmpty(hold.sensor()), hold.id());
         }
         if (hold.shared() != null) {
@@ -167,10 +168,6 @@ final class HoldPlan {
 
     private static String sensorOf(Alert alert) {
         return Strings.nullToEmpty(alert.sensor());
-    }
-
-    private static boolean isAutomatic(Hold hold) {
-        return hold.by().equals(Alert.SYSTEM) && hold.id().startsWith(Holds.OF_DISTRESS);
     }
 
     /** All that is near both of two opposite corners. */

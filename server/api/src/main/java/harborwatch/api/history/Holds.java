@@ -6,9 +6,11 @@ import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.alert.Alert;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -68,6 +70,10 @@ public record Holds(Registry registry) {
             return new Hold(id, bbox, from, to, null, "", time, sensor, shared, true);
         }
 
+        boolean isAutomatic() {
+            return by.equals(Alert.SYSTEM) && id.startsWith(OF_DISTRESS);
+        }
+
         Extent extent() {
             return new Extent(Bbox.ofDegrees(bbox.get(0), bbox.get(1), bbox.get(2), bbox.get(3)), new Period(from, to));
         }
@@ -96,6 +102,16 @@ public record Holds(Registry registry) {
                 || rows().filter(hold -> hold.released == null && !hold.id.equals(id))
                                 .count()
                         < MOST;
+    }
+
+    /** A hold of distress goes on following its casualty, unless the new one gives up some of it. */
+    CompletableFuture<Void> place(Hold hold) {
+        return put(Optional.ofNullable(registry.table(TABLE).get(hold.id))
+                .map(Holds::read)
+                .filter(old -> old.isAutomatic() && hold.extent().encloses(old.extent()))
+                .map(old ->
+                        new Hold(old.id, hold.extent(), hold.note, old.by, old.placed, old.sensor, old.shared != null))
+                .orElse(hold));
     }
 
     CompletableFuture<Void> put(Hold hold) {

@@ -38,7 +38,7 @@ public final class ApiServer implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int IDLE_TIMEOUT_S = 120;
-private static final int MOST_AWAITING_HANDSHAKES = 10_000;
+    private static final int MOST_AWAITING_HANDSHAKES = 10_000;
     private static final int MAX_URL_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long LOOK_FOR_ABANDONED_MS = 5_000;
@@ -148,9 +148,11 @@ private static final int MOST_AWAITING_HANDSHAKES = 10_000;
                 .setSsl(config.tls() != null)
                 .setKeyCertOptions(config.tls())
                 // BoringSSL is quick from its first handshake, with nothing to compile.
-                .setSslEngineOptions(new Handshakes(Handshakes.PER_SECOND, MOST_AWAITING_HANDSHAKES).pacing(config.tls() != null && OpenSSLEngineOptions.isAvailable()
-                                ? new OpenSSLEngineOptions()
-                                : new JdkSSLEngineOptions()))
+                .setSslEngineOptions(new Handshakes(Handshakes.PER_SECOND, MOST_AWAITING_HANDSHAKES)
+                        .pacing(
+                                config.tls() != null && OpenSSLEngineOptions.isAvailable()
+                                        ? new OpenSSLEngineOptions()
+                                        : new JdkSSLEngineOptions()))
                 // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only
                 // many small senders behind one proxy (journal/gateway.md).
                 .setHttp2ClearTextEnabled(false)

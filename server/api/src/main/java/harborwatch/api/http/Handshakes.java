@@ -1,22 +1,21 @@
 package harborwatch.api.http;
 
-import io.vertx.core.net.SSLEngineOptions;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.Executor;
-import java.util.HexFormat;
+import io.vertx.core.net.SSLEngineOptions;
 import java.net.InetSocketAddress;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import io.netty.util.ReferenceCountUtil;
-import javax.net.ssl.SSLEngine;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-
-import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLEngine;
 
 /**
  * Paces TLS handshakes, which anyone can ask for, and which cost the node far more than the asker. Addresses take turns, so a flood
@@ -106,7 +105,9 @@ final class Handshakes {
         public void handlerAdded(ChannelHandlerContext context) throws Exception {
             super.handlerAdded(context);
             channel = context.channel();
-            byte[] address = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress().getAddress() : new byte[0];
+            byte[] address = channel.remoteAddress() instanceof InetSocketAddress peer
+                    ? peer.getAddress().getAddress()
+                    : new byte[0];
             network = HexFormat.of().formatHex(address, 0, Math.min(address.length, BYTES_OF_A_NETWORK));
             channel.config().setAutoRead(false);
             enter(this);

@@ -1,21 +1,20 @@
 package harborwatch.api.http;
 
-import java.util.function.BiFunction;
-import io.netty.handler.ssl.ClientAuth;
-import java.util.concurrent.Executor;
-import java.util.List;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
-import java.util.Set;
-import io.netty.handler.ssl.SslContext;
-import javax.net.ssl.TrustManagerFactory;
-
-import io.netty.handler.ssl.DelegatingSslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.vertx.core.net.SSLEngineOptions;
 import io.vertx.core.spi.tls.SslContextFactory;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /** A server's TLS engine whose connections get another handler than Netty's own. */
 final class HookedEngine extends SSLEngineOptions {
@@ -94,7 +93,8 @@ final class HookedEngine extends SSLEngineOptions {
                 }
 
                 @Override
-                protected SslHandler newHandler(ByteBufAllocator memory, String host, int port, boolean startsPlain, Executor tasks) {
+                protected SslHandler newHandler(
+                        ByteBufAllocator memory, String host, int port, boolean startsPlain, Executor tasks) {
                     return handlers.apply(newEngine(memory, host, port), tasks);
                 }
             };

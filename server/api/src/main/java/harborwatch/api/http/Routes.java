@@ -38,7 +38,7 @@ public final class Routes {
     private static final String CALLER = "caller";
     private static final String ACCESS = "access";
     private static final String CHECK = "check";
-private static final String WAS_HELD = "was-held";
+    private static final String WAS_HELD = "was-held";
 
     private final Router router;
     private final TokenCheck check;
@@ -49,7 +49,7 @@ private static final String WAS_HELD = "was-held";
     private final Audit audit = new Audit();
     private final List<OpenApi.Route> added = new ArrayList<>();
     private final Supplier<byte[]> description = Suppliers.memoize(() -> OpenApi.describe(added));
-private volatile Supplier<BooleanSupplier> pauseWatch = () -> () -> false;
+    private volatile Supplier<BooleanSupplier> pauseWatch = () -> () -> false;
 
     Routes(Router router, Tokens tokens, Connections connections, Subscriptions subscriptions, ClientMemory memory) {
         this.router = router;
@@ -83,10 +83,11 @@ private volatile Supplier<BooleanSupplier> pauseWatch = () -> () -> false;
 
     /** The same just before a change. One that has lain in a paused node could undo a later one. */
     public static void checkBeforeChange(RoutingContext request) {
-checkAgain(request);
+        checkAgain(request);
         BooleanSupplier wasHeld = request.get(WAS_HELD);
         if (wasHeld != null && wasHeld.getAsBoolean()) {
-            throw new ApiException(503, "this node has stood still, so this change may be out of date; send it again if it is not");
+            throw new ApiException(
+                    503, "this node has stood still, so this change may be out of date; send it again if it is not");
         }
     }
 

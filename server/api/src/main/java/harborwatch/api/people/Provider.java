@@ -225,7 +225,8 @@ final class Provider {
         var request = credentials == null
                 ? new TokenRequest.Builder(address, client, grant)
                 : new TokenRequest.Builder(address, credentials, grant);
-        try { HTTPResponse reply = send(request.build().toHTTPRequest(), sockets, timeoutMs);
+        try {
+            HTTPResponse reply = send(request.build().toHTTPRequest(), sockets, timeoutMs);
             if (UNAVAILABLE.contains(reply.getStatusCode())) {
                 throw new IOException("status " + reply.getStatusCode());
             }
@@ -236,7 +237,7 @@ final class Provider {
     }
 
     private Optional<Word> ask(AuthorizationGrant grant, @Nullable Nonce nonce, int timeoutMs) throws IOException {
-        
+
         try {
             TokenResponse reply = OIDCTokenResponseParser.parse(reach(grant, timeoutMs));
             if (!reply.indicatesSuccess()) {

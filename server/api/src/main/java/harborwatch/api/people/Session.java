@@ -1,8 +1,7 @@
 package harborwatch.api.people;
 
-import java.net.URI;
-
 import harborwatch.api.http.Replies;
+import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +17,8 @@ record Session(
         List<String> groups,
         String refreshToken,
         long vouchedMs,
-        @Nullable Claim claim, @Nullable Start start) {
+        @Nullable Claim claim,
+        @Nullable Start start) {
     static final String TABLE = "sessions";
 
     /** A node is using the refresh token, which a provider may honour only once. */

@@ -172,7 +172,8 @@ public final class SessionReview implements AutoCloseable {
             sessions.end(grant, "it was not used").join();
         } else {
             try {
-                if (since(failedMs) >= REST_MS && questionsLeft.getAndDecrement() > 0) { ask(provider, grant, row, session);
+                if (since(failedMs) >= REST_MS && questionsLeft.getAndDecrement() > 0) {
+                    ask(provider, grant, row, session);
                 }
             } finally {
                 followIfUnchecked(provider, hash);
@@ -180,7 +181,8 @@ public final class SessionReview implements AutoCloseable {
         }
     }
 
-    private void ask(Provider provider, Grant grant, String row, Session session) throws IOException { try {
+    private void ask(Provider provider, Grant grant, String row, Session session) throws IOException {
+        try {
             if (providerIsSilent) {
                 provider.probe();
                 providerIsSilent = false;

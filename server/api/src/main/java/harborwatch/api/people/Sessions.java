@@ -1,27 +1,25 @@
 package harborwatch.api.people;
 
-import java.util.ArrayList;
-import harborwatch.control.state.ClusterState;
-import harborwatch.control.state.Leaps;
-import java.util.List;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import harborwatch.control.registry.Tables;
-
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
+import harborwatch.control.state.ClusterState;
+import harborwatch.control.state.Leaps;
 import harborwatch.model.ObservationRules;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +50,7 @@ public final class Sessions {
 
     record Opened(String token, Grant grant) {}
 
-record Other(String id, @Nullable URI page) {}
+    record Other(String id, @Nullable URI page) {}
 
     private final Registry registry;
     private final Tokens tokens;
@@ -80,11 +79,12 @@ record Other(String id, @Nullable URI page) {}
             return Set.of();
         }
         return Set.copyOf(Maps.filterEntries(rewound.table(Session.TABLE), row -> {
-            Session.Start start = Session.decode(row.getValue()).start();
-            return rewound.table(Tables.TOKENS).containsKey(row.getKey())
-                    && !lost.table(Tables.TOKENS).containsKey(row.getKey())
-                    && (start == null || new Leaps(lost).lineage().includes(start.leap()));
-        }).keySet());
+                    Session.Start start = Session.decode(row.getValue()).start();
+                    return rewound.table(Tables.TOKENS).containsKey(row.getKey())
+                            && !lost.table(Tables.TOKENS).containsKey(row.getKey())
+                            && (start == null || new Leaps(lost).lineage().includes(start.leap()));
+                })
+                .keySet());
     }
 
     /** The same person's other sessions. Only a browser can tell which of them it has. */
@@ -169,13 +169,19 @@ record Other(String id, @Nullable URI page) {}
                 .orElseThrow(() -> new ApiException(403, "none of your groups has a role here"));
         ObservationRules.checkText("the person's name", person.name());
         registry.sync().join();
-makeRoomFor(person);
+        makeRoomFor(person);
 
         String token = Tokens.mint();
         long nowMs = clock.millis();
         Grant grant = rights.grant(Tokens.hash(token), person.name(), nowMs, nowMs + IDLE_MS);
         var session = new Session(
-                provider.setting().registration(), person.subject(), person.groups(), refreshToken, nowMs, null, new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS))));
+                provider.setting().registration(),
+                person.subject(),
+                person.groups(),
+                refreshToken,
+                nowMs,
+                null,
+                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS))));
         registry.update(Session.TABLE, Map.of(grant.hash(), session.encode()), Set.of())
                 .join();
         tokens.add(grant).join();

@@ -83,8 +83,11 @@ public final class SignInEndpoints implements Endpoints {
                 "/v1/session",
                 Access.ANY_TOKEN,
                 request -> replyAfter(request, sessions.renew(Routes.caller(request))));
-        routes.getRegistered("/v1/session", Access.ANY_TOKEN, request -> Replies.json(request, Map.of("others", sessions.beside(Routes.caller(request)))));
-routes.delete("/v1/session", Access.ANY_TOKEN, this::signOut);
+        routes.getRegistered(
+                "/v1/session",
+                Access.ANY_TOKEN,
+                request -> Replies.json(request, Map.of("others", sessions.beside(Routes.caller(request)))));
+        routes.delete("/v1/session", Access.ANY_TOKEN, this::signOut);
     }
 
     private void showProvider(RoutingContext request) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
 import harborwatch.api.http.Replies;
+import harborwatch.history.Chunk;
 import harborwatch.history.Point;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
@@ -12,7 +13,11 @@ import harborwatch.history.observations.ObservationPage;
 import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.Kind;
 import harborwatch.model.Levels;
+import harborwatch.model.Status;
+import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCodec;
@@ -179,6 +184,37 @@ class HoldsTest {
 
         assertThat(trail).allMatch(point -> covers(lasting, point));
         assertThat(heldAt(RAISED)).hasSize(2);
+    }
+
+    @Test
+    void aHoldThatGetsANoteGoesOnFollowingItsCasualty() {
+        call.place = new Place(0, 0, 5);
+        Holds.Hold first = heldAt(RAISED).getFirst();
+        holds.place(new Holds.Hold(first.id(), first.extent(), "case 12", "lead", RAISED))
+                .join();
+
+        call.place = new Place(Degrees.toE7(0.3), 0, 5);
+
+        assertThat(heldAt(RAISED + 5 * HOUR))
+                .singleElement()
+                .returns("case 12", Holds.Hold::note)
+                .matches(hold -> covers(List.of(hold), pointAt(RAISED + 5 * HOUR, 0.3, 0)));
+    }
+
+    @Test
+    void aCasualtysWayIncludesItsTrackFromBeforeAGap() {
+        call.track = 7;
+        call.identity = "mmsi:240000123";
+        var ended = new TrackRows();
+        ended.setHead(ended.add(6), 9, Status.ENDED, Kind.VESSEL, 0);
+        ended.setPosition(0, RAISED - HOUR / 2, 0, 0, 5, Float.NaN);
+        ended.setIdentity(0, Identity.mmsi(240_000_123), null);
+
+        assertThat(Casualties.tracksOf(
+                        call.toAlert(),
+                        new Period(RAISED - HOUR, RAISED),
+                        _ -> List.of(new Chunk(0, 1, ended, List.of(), List.of()))))
+                .containsExactlyInAnyOrder(6L, 7L);
     }
 
     @Test

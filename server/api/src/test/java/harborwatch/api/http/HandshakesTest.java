@@ -1,22 +1,22 @@
 package harborwatch.api.http;
 
-import org.junit.jupiter.api.AutoClose;
-import io.vertx.core.http.HttpServerOptions;
-import java.io.IOException;
-import io.vertx.core.net.JdkSSLEngineOptions;
-import java.util.List;
-import io.vertx.core.net.NetClient;
-import io.vertx.core.net.NetClientOptions;
-import io.vertx.core.net.SelfSignedCertificate;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import io.vertx.core.Vertx;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.SelfSignedCertificate;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 @SuppressWarnings("removal") // This module has no other maker of certificates.
@@ -34,9 +34,15 @@ final class HandshakesTest {
                 .setSsl(true)
                 .setKeyCertOptions(certificate.keyCertOptions())
                 .setSslEngineOptions(new Handshakes(2, FLOOD).pacing(new JdkSSLEngineOptions()));
-        int port = vertx.createHttpServer(options).requestHandler(_ -> {}).listen(0, "127.0.0.1").await().actualPort();
+        int port = vertx.createHttpServer(options)
+                .requestHandler(_ -> {})
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
         NetClient flooder = clientAt("127.0.0.1");
-        List<Future<NetSocket>> flood = Stream.generate(() -> flooder.connect(port, "127.0.0.1")).limit(FLOOD).toList();
+        List<Future<NetSocket>> flood = Stream.generate(() -> flooder.connect(port, "127.0.0.1"))
+                .limit(FLOOD)
+                .toList();
         assertThatThrownBy(() -> Future.all(flood).await()).isInstanceOf(IOException.class);
 
         NetClient other = clientAt("127.0.0.2");

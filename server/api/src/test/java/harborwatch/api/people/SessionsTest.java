@@ -65,7 +65,7 @@ final class SessionsTest {
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
     private volatile CompletableFuture<Void> mayAnswer = CompletableFuture.allOf();
     private volatile boolean rotates;
-private volatile boolean losesAnswers;
+    private volatile boolean losesAnswers;
     private volatile String userInfo = "";
     private volatile int status = 200;
     private volatile String answer = "";
@@ -89,7 +89,8 @@ private volatile boolean losesAnswers;
                             .replace("@", issuer);
             };
             exchange.getResponseHeaders().set("Content-Type", "application/json");
-            exchange.sendResponseHeaders(losesAnswers ? 504 : body.equals(REFUSAL) ? 400 : path.equals("/token") ? status : 200, 0);
+            exchange.sendResponseHeaders(
+                    losesAnswers ? 504 : body.equals(REFUSAL) ? 400 : path.equals("/token") ? status : 200, 0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
             exchange.close();
         });

@@ -14,8 +14,8 @@ public final class Tables {
     public static final String LAYOUT = "layout";
     public static final String LEAPS = "leaps";
     public static final String FORKS = "forks";
-public static final String EDITS = "edits";
-public static final String AUDIT = "audit";
+    public static final String EDITS = "edits";
+    public static final String AUDIT = "audit";
 
     /** Zones and watch lists. */
     public static final String ORDERS = "orders";

@@ -1,8 +1,8 @@
 package harborwatch.control.state;
 
+import harborwatch.control.registry.Tables;
 import java.util.Map;
 import java.util.Set;
-import harborwatch.control.registry.Tables;
 
 /**
  * Below level 3, a large state cannot {@linkplain Leaps leap} at a restart, so two histories can share versions. Each then begins with
@@ -11,7 +11,8 @@ import harborwatch.control.registry.Tables;
 public record Forks(ClusterState state) {
     /** The change that is to follow this state. */
     public Change marked(long random) {
-        return new Change.TableEdit(Tables.FORKS, Map.of(Long.toString(state.version() + 1), Long.toString(random)), Set.of());
+        return new Change.TableEdit(
+                Tables.FORKS, Map.of(Long.toString(state.version() + 1), Long.toString(random)), Set.of());
     }
 
     long markAt(long version) {

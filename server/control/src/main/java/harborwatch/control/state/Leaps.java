@@ -57,7 +57,8 @@ public record Leaps(ClusterState state) {
     public boolean descendFrom(ClusterState earlier) {
         NavigableMap<Long, Long> own = startsByEnd();
         Map.Entry<Long, Long> theirLast = new Leaps(earlier).startsByEnd().lastEntry();
-        return lineage().includes(earlier.version()) && new Forks(state).markAt(earlier.version()) == new Forks(earlier).markAt(earlier.version())
+        return lineage().includes(earlier.version())
+                && new Forks(state).markAt(earlier.version()) == new Forks(earlier).markAt(earlier.version())
                 && (theirLast == null
                         || own.containsKey(theirLast.getKey())
                         || (own.size() >= KEPT && theirLast.getKey() < own.firstKey()));

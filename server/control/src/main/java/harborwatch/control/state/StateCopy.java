@@ -1,13 +1,12 @@
 package harborwatch.control.state;
 
-import harborwatch.model.Levels;
-import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.control.registry.Tables;
-
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -30,7 +29,7 @@ public final class StateCopy {
     private static final String PULL = "state";
     private static final String NEWS = "state-news";
     private static final String COMPARE = "state-compare";
-private static final int VERSION = 1;
+    private static final int VERSION = 1;
     private static final int IN_PIECES = 2;
     private static final long PULL_TIMEOUT_MS = 3000;
 
@@ -39,8 +38,8 @@ private static final int VERSION = 1;
 
     private static final long NEWS_TIMEOUT_MS = 300;
 
-/** So far ahead that no changes make up for it before the controller has noticed. */
-private static final long RIVALS_LEAD = 1_000;
+    /** So far ahead that no changes make up for it before the controller has noticed. */
+    private static final long RIVALS_LEAD = 1_000;
 
     private final Peers peers;
     private final Executor executor;
@@ -111,13 +110,17 @@ private static final long RIVALS_LEAD = 1_000;
 
     /** Completes once this copy holds {@code version}, which the controller's leader has just given as its own. */
     public CompletableFuture<Void> fetch(int leader, long version) {
-        return new Pull(leader, version, true).run().thenCompose(_ -> isRivalOf(leader, version)).thenAccept(isRival -> {
-if (isRival || !new Leaps(state).lineage().includes(version)) {
-                var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
-                throw new CompletionException(new IOException("this node's state is not of the controller's history"));
-            }
-            isConfirmed = true;
-        });
+        return new Pull(leader, version, true)
+                .run()
+                .thenCompose(_ -> isRivalOf(leader, version))
+                .thenAccept(isRival -> {
+                    if (isRival || !new Leaps(state).lineage().includes(version)) {
+                        var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
+                        throw new CompletionException(
+                                new IOException("this node's state is not of the controller's history"));
+                    }
+                    isConfirmed = true;
+                });
     }
 
     /** Has the other nodes catch up with this copy now, and gives those that did not. Heartbeats reach them. */
@@ -147,8 +150,10 @@ if (isRival || !new Leaps(state).lineage().includes(version)) {
     /** Takes a committed state. */
     public synchronized void install(ClusterState committed) {
         long version = committed.version();
-        if (version > state.version() || (version == state.version() && new Forks(committed).markAt(version) != new Forks(state).markAt(version))) {
-updates.beginAt(committed);
+        if (version > state.version()
+                || (version == state.version()
+                        && new Forks(committed).markAt(version) != new Forks(state).markAt(version))) {
+            updates.beginAt(committed);
             advanceTo(committed);
         }
     }
@@ -172,7 +177,9 @@ updates.beginAt(committed);
 
     /** Whether another copy has other {@link Forks} than this one had at its version. If so, the controller must leap. */
     private synchronized boolean isRival(long version, long mark) {
-        boolean isRival = version <= state.version() && new Forks(state).markAt(version) != mark && new Leaps(state).lineage().includes(version);
+        boolean isRival = version <= state.version()
+                && new Forks(state).markAt(version) != mark
+                && new Leaps(state).lineage().includes(version);
         if (isRival && version >= Leaps.lastIn(state.table(Tables.LEAPS))) {
             rivalVersion = Math.max(rivalVersion, state.version() + RIVALS_LEAD);
         }
@@ -196,10 +203,10 @@ updates.beginAt(committed);
 
     private ByteWriter ownVersion() {
         return naming(state.version());
-}
+    }
 
-private static ByteWriter naming(long version) {
-return new ByteWriter(64).putByte(VERSION).putVarint(version);
+    private static ByteWriter naming(long version) {
+        return new ByteWriter(64).putByte(VERSION).putVarint(version);
     }
 
     private static long versionIn(ByteReader message) {
@@ -243,7 +250,11 @@ return new ByteWriter(64).putByte(VERSION).putVarint(version);
         private CompletableFuture<ByteBuffer> ask(long id, int offset, long timeoutMs) {
             ClusterState own = state;
             ByteWriter request = naming(own.version()).putLong(id).putVarint(offset);
-            return peers.request(node, PULL, request.putLong(new Forks(own).markAt(own.version())).view(), timeoutMs);
+            return peers.request(
+                    node,
+                    PULL,
+                    request.putLong(new Forks(own).markAt(own.version())).view(),
+                    timeoutMs);
         }
 
         private CompletableFuture<Void> onFirstReply(ByteBuffer reply) {

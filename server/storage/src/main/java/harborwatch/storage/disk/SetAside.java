@@ -28,9 +28,9 @@ final class SetAside {
     private final Path folder;
     private final Path before;
     /** All that 0.12.0 reads and writes. */
-private final Path ageNote;
+    private final Path ageNote;
 
-private final Path eraNote;
+    private final Path eraNote;
     private long era = -1;
 
     SetAside(Path folder) {
@@ -38,7 +38,7 @@ private final Path eraNote;
         damaged = folder.resolve("damaged");
         before = damaged.resolve("before");
         ageNote = folder.resolve("era");
-eraNote = folder.resolve("era-in-age");
+        eraNote = folder.resolve("era-in-age");
     }
 
     static boolean isAbandoned(Path path) {
@@ -145,7 +145,12 @@ eraNote = folder.resolve("era-in-age");
 
     private static void note(Path note, long number) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).putLong(0, number);
-        DurableFiles.write(note, ByteBuffer.allocate(Long.BYTES + Integer.BYTES).put(bytes.array()).put(DurableFiles.seal(bytes)).array());
+        DurableFiles.write(
+                note,
+                ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                        .put(bytes.array())
+                        .put(DurableFiles.seal(bytes))
+                        .array());
     }
 
     private boolean holdsOnlyTornTails() throws IOException {

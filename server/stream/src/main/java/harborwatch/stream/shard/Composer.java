@@ -202,7 +202,11 @@ final class Composer {
         long[] released = writeToNeighbours(record, step);
         for (CellMove move : releasing) {
             List<TableRow> rows = shipping.takeIn(move.cells);
-            record.transfers.add(move.release(outgoing, logTime, Expiries.addedTo(rows, tables, move.receiver), causesOf(record, !rows.isEmpty())));
+            record.transfers.add(move.release(
+                    outgoing,
+                    logTime,
+                    Expiries.addedTo(rows, tables, move.receiver),
+                    causesOf(record, !rows.isEmpty())));
         }
         shipping.takeStrays().forEach((receiver, rows) -> {
             Parcel empty = Parcel.bare(new TrackRows(0), new Observations(0));

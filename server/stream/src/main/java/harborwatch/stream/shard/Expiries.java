@@ -1,25 +1,21 @@
 package harborwatch.stream.shard;
 
-import java.util.Comparator;
-import it.unimi.dsi.fastutil.HashCommon;
 import com.google.common.hash.Hashing;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-
 import harborwatch.alerts.Table;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The deadlines that a shard has lately answered {@code expired}. They are a row, so that the answer stays final if log
@@ -36,10 +32,10 @@ final class Expiries {
 
     private record Span(long deadline, long firstTime, long lastTime) {
         long distanceTo(Span later) {
-return later.firstTime - lastTime;
-}
+            return later.firstTime - lastTime;
+        }
 
-Span with(Span other) {
+        Span with(Span other) {
             return new Span(
                     Math.max(deadline, other.deadline),
                     Math.min(firstTime, other.firstTime),
@@ -133,7 +129,8 @@ Span with(Span other) {
     private void joinTheClosestSpans() {
         List<Long> numbers = List.copyOf(spans.keySet());
         List<Span> all = List.copyOf(spans.values());
-        int later = IntStream.range(1, all.size()).boxed()
+        int later = IntStream.range(1, all.size())
+                .boxed()
                 .min(Comparator.comparingLong(at -> all.get(at - 1).distanceTo(all.get(at))))
                 .orElseThrow();
         spans.remove(numbers.get(later - 1));

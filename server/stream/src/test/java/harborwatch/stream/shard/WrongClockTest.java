@@ -1,21 +1,19 @@
 package harborwatch.stream.shard;
 
-import harborwatch.stream.commit.Cargo;
-import harborwatch.model.CellSet;
-import harborwatch.model.Cells;
-import harborwatch.stream.message.Message;
-import harborwatch.model.Tables;
-import harborwatch.stream.commit.Transfer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Verify;
 import harborwatch.model.Aside;
+import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
-import harborwatch.testing.KnownBug;
+import harborwatch.stream.commit.Cargo;
+import harborwatch.stream.commit.Transfer;
+import harborwatch.stream.message.Message;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,7 +100,6 @@ final class WrongClockTest {
     }
 
     @Test
-    
     void whatHasExpiredStaysSoThoughAnAttemptIsHeldForElevenMinutes() {
         runWithError(660_000, 1_000);
         Observations held = rig.reports("radar", 0, 3, -650_000);
@@ -124,11 +121,15 @@ final class WrongClockTest {
         runWithError(0, 200);
 
         var ofReceiver = new Tables(Cargo.decode(lastTransfer().cargo()).rows());
-        assertThat(new Expiries(1, ofReceiver, rig.deadline - 5_000).refuses(rig.deadline, held, 0)).isTrue();
+        assertThat(new Expiries(1, ofReceiver, rig.deadline - 5_000).refuses(rig.deadline, held, 0))
+                .isTrue();
     }
 
     private Transfer lastTransfer() {
-        return rig.commits.stream().flatMap(commit -> commit.ledger().transfers().stream()).toList().getLast();
+        return rig.commits.stream()
+                .flatMap(commit -> commit.ledger().transfers().stream())
+                .toList()
+                .getLast();
     }
 
     @Test

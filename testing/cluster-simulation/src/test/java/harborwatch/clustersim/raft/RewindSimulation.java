@@ -38,7 +38,7 @@ public final class RewindSimulation {
     private final RaftSimulation log;
     private final SplittableRandom random;
     private final boolean readsClocks;
-private final boolean bootsAtOneTime;
+    private final boolean bootsAtOneTime;
     private final List<Snapshot> snapshots = new ArrayList<>();
     private List<Server> strays = List.of();
     private LogEnd served = LogEnd.EMPTY;
@@ -46,7 +46,7 @@ private final boolean bootsAtOneTime;
     private boolean hasVouched;
 
     private RewindSimulation(long seed, boolean bootsAtOneTime) {
-this.bootsAtOneTime = bootsAtOneTime;
+        this.bootsAtOneTime = bootsAtOneTime;
         log = RaftSimulation.withSoundDisks(seed, seed % 3 == 0 ? 5 : 3);
         random = log.random.split();
         readsClocks = random.nextBoolean();
@@ -166,9 +166,9 @@ this.bootsAtOneTime = bootsAtOneTime;
     private void boot(Server server) {
         long mostOffMs = Duration.ofDays(random.nextBoolean() ? 300 : 40_000).toMillis();
         server.epochOffsetMs = readsClocks ? TODAY_MS + random.nextLong(-mostOffMs, mostOffMs) : 0;
-if (bootsAtOneTime) {
-server.setEpochMs(TODAY_MS);
-}
+        if (bootsAtOneTime) {
+            server.setEpochMs(TODAY_MS);
+        }
         server.start();
     }
 

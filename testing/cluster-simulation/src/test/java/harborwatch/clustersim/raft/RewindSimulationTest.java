@@ -1,13 +1,12 @@
 package harborwatch.clustersim.raft;
 
-import java.util.function.LongConsumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.Mutant;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -145,10 +145,10 @@ final class Server implements Driver.Surroundings {
     }
 
     void setEpochMs(long time) {
-epochOffsetMs = time - (simulation.scheduler.nowMs() - createdMs);
-}
+        epochOffsetMs = time - (simulation.scheduler.nowMs() - createdMs);
+    }
 
-private long epochMs() {
+    private long epochMs() {
         return epochOffsetMs == 0 ? 0 : epochOffsetMs + simulation.scheduler.nowMs() - createdMs;
     }
 
