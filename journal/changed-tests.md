@@ -83,3 +83,4 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `StateKeeperTest`'s unmarked sign-out has real leaps and sessions' rows, and `BackupRunTest`'s late edit goes through the state. Both check more.
 - `SessionsTest` does not count a probe as a question about a session.
 - `ErasTest` and `FirstEraTest` compare in the new units, with the same bounds.
+- `SignInRoomTest`'s stranger waits where it was refused.

@@ -13,3 +13,6 @@ So a fix would give `ca.pem` a new root at each removal, which signs the old aut
 Clients with the file of an earlier removal then need a chain that grows with each one, and the JDK stops at five links. It has not been built.
 
 That chain would have to be in the controller's state. A vouch or a restore that lost it would then shut every client out of every node, which is worse than the fault.
+
+**Tried:** a `ca.pem` with the members' own certificates, and with the authority's name in an encoding that the JDK does not match. Stock Java then refused the removed node,
+but also a node that was added later, and our own running client refused a member. It was undone.

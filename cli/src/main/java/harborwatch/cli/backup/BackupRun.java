@@ -1,7 +1,6 @@
 package harborwatch.cli.backup;
 
 import harborwatch.api.history.BackupEndpoints.Listing;
-import harborwatch.api.history.BackupTable;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
 import harborwatch.history.ItemVersions;
@@ -191,7 +190,7 @@ final class BackupRun {
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
                 var former = new FormerEntries(
-                        folder, List.copyOf(versions), before.time(), isRewound(), this::wasEditedSince);
+                        folder, List.copyOf(versions), before.time(), isRewound(), now.edits(), lastVersionSeen());
                 versions.clear();
                 versions.addAll(former.beside(item, parts, keys -> lostRows.put(item.id(), keys)));
                 return;
@@ -211,10 +210,10 @@ final class BackupRun {
                 && !now.lineage().includes(before.registryVersion());
     }
 
-    private boolean wasEditedSince(BackupTable table, String key) {
-        return before.registryVersion() != null
-                && now.lineage() != null
-                && now.edits().hasOneAfter(now.lineage().lastBefore(before.registryVersion()), table.table, key);
+    private long lastVersionSeen() {
+        return before.registryVersion() == null || now.lineage() == null
+                ? Long.MAX_VALUE
+                : now.lineage().lastBefore(before.registryVersion());
     }
 
     /** All that can be told of a version that is damaged. */

@@ -5,9 +5,11 @@ import com.google.common.collect.Maps;
 import harborwatch.api.alerts.LostAlerts;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupTable;
+import harborwatch.api.sensors.LastKnown;
 import harborwatch.api.standards.LostNames;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
+import harborwatch.control.state.Edits;
 import harborwatch.history.BackupItem;
 import harborwatch.model.ByteReader;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,14 +30,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earlier the versions as of the time {@code earlierAt}
  * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
- * @param wasEdited whether a row is known to have been put or deleted since then
+ * @param seenVersion the registry's later versions all came since then; the highest number if that is unknown
  */
 record FormerEntries(
         BackupFolder folder,
         List<BackupItem> earlier,
         long earlierAt,
         boolean isRewound,
-        BiPredicate<BackupTable, String> wasEdited) {
+        Edits edits,
+        long seenVersion) {
     private static final String FORMER = "before-";
 
     /** A restored cluster must have room for them all, and for its tokens. */
@@ -50,6 +53,7 @@ record FormerEntries(
         var last = new LinkedHashMap<String, String>();
         var lost = new LinkedHashMap<String, String>();
         var unread = new ArrayList<BackupItem>();
+        var named = new TreeSet<String>();
         for (BackupItem version : earlier) {
             List<byte[]> parts = folder.filesOf(version)
                     .flatMap(file -> folder.read(file).stream())
@@ -64,10 +68,21 @@ record FormerEntries(
         List<Map.Entry<String, String>> former = switch (kind) {
             case NAMES -> lostNames(held, earlierAt, now);
             case ALERTS -> List.copyOf(LostAlerts.between(held, now).entrySet());
-            case ORDERS, SECTORS, NOTES, HOLDS, AUDIT -> lostRows(kind, last, lost, now, onLost);
+            case ORDERS, SECTORS, NOTES, HOLDS -> {
+                if (folder.isIntact(newest)) {
+                    leaveOutTheRevived(current, kind, last, now, named::addAll);
+                }
+                yield lostRows(kind, last, lost, now, named::addAll);
+            }
+            case AUDIT -> lostRows(kind, last, lost, now, named::addAll);
+            case ENDINGS, CLOSURES -> lostRows(kind, last, lost, now, _ -> {});
+            case LAST_KNOWN -> LastKnown.lostBetween(held, now);
             // It is safer to be without a token or a mute, and the rest is soon learnt again.
             case null, default -> List.of();
         };
+        if (!named.isEmpty()) {
+            onLost.accept(List.copyOf(named));
+        }
         var versions = new ArrayList<>(List.of(current));
         versions.addAll(unread);
         if (!former.isEmpty()) {
@@ -95,6 +110,29 @@ record FormerEntries(
         };
     }
 
+    /** A row that the last run lacked, and that nobody has put since, had been deleted before a rewind. */
+    private void leaveOutTheRevived(
+            BackupItem current,
+            BackupTable kind,
+            Map<String, String> last,
+            Map<String, String> now,
+            Consumer<List<String>> onNews)
+            throws IOException {
+        List<String> revived = now.keySet().stream()
+                .filter(key -> !last.containsKey(key) && !wasEdited(kind, key))
+                .toList();
+        if (seenVersion == Long.MAX_VALUE || edits.areAllAfter() > seenVersion || revived.isEmpty()) {
+            return;
+        }
+        revived.forEach(now::remove);
+        writeParts(current, now);
+        onNews.accept(isRewound ? revived : List.of());
+    }
+
+    private boolean wasEdited(BackupTable kind, String key) {
+        return edits.hasOneAfter(seenVersion, kind.table, key);
+    }
+
     /** A lost row stays until the cluster changes its key. */
     private List<Map.Entry<String, String>> lostRows(
             BackupTable kind,
@@ -103,11 +141,11 @@ record FormerEntries(
             Map<String, String> now,
             Consumer<List<String>> onLost) {
         Predicate<String> hasChanged = key -> !Objects.equals(last.get(key), now.get(key));
-        lost.keySet().removeIf(key -> wasEdited.test(kind, key));
+        lost.keySet().removeIf(key -> wasEdited(kind, key));
         if (isRewound) {
-            Map<String, String> newly =
-                    Maps.filterKeys(last, key -> hasChanged.test(key) && !wasEdited.test(kind, key));
-            lost.putAll(newly);
+            Map<String, String> newly = Maps.filterKeys(last, key -> hasChanged.test(key) && !wasEdited(kind, key));
+            // What an earlier rewind cost is newer still.
+            newly.forEach(lost::putIfAbsent);
             if (!newly.isEmpty()) {
                 onLost.accept(newly.keySet().stream().sorted().toList());
             }
@@ -120,10 +158,14 @@ record FormerEntries(
     private BackupItem write(BackupItem current, List<Map.Entry<String, String>> former) throws IOException {
         Map<String, String> rows = ImmutableMap.copyOf(former);
         var item = new BackupItem(current.id(), FORMER + current.version(), BackupEndpoints.partsOf(rows), 0);
+        writeParts(item, rows);
+        return item;
+    }
+
+    private void writeParts(BackupItem item, Map<String, String> rows) throws IOException {
         for (int part = 0; part < item.parts(); part++) {
             BackupFolder.write(folder.fileOf(item, part), BackupEndpoints.partOf(rows, part, item.parts()));
         }
-        return item;
     }
 
     private static List<Map.Entry<String, String>> lostNames(

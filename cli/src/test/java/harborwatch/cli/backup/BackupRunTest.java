@@ -3,6 +3,7 @@ package harborwatch.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.history.BackupEndpoints.Listing;
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Edits;
@@ -142,6 +143,41 @@ final class BackupRunTest {
 
         assertThat(rowsAfterRun("orders", edit("orders", Map.of("edited", "newest"), "deleted")))
                 .isEqualTo(Map.of("edited", "newest", "left", "lost"));
+    }
+
+    @Test
+    void whatWasDeletedBeforeARewindStaysSoUntilItIsPutAgain() throws Exception {
+        edit(Tables.LEVELS, Map.of("cluster", "3"));
+        Map<String, String> revived = edit("orders", Map.of("list", "detain"));
+        ClusterState oldDisk = registry;
+        rowsAfterRun("orders", edit("orders", Map.of(), "list"));
+        registry = new Leaps(oldDisk).to(200);
+
+        assertThat(run(table("orders", revived)).lostRows()).containsValue(List.of("list"));
+        assertThat(rowsAfterRun("orders", edit("orders", Map.of("zone", "new"))))
+                .containsOnlyKeys("zone");
+        assertThat(rowsAfterRun("orders", edit("orders", revived))).containsOnlyKeys("zone", "list");
+    }
+
+    @Test
+    void aSecondAndDeeperRewindBringsBackNoOlderRow() throws Exception {
+        ClusterState oldest = registry;
+        ClusterState older = new Leaps(oldest).to(100);
+        registry = new Leaps(older).to(200);
+        run(table("orders", Map.of("zone", "third")));
+        registry = new Leaps(older).to(300);
+        run(table("orders", Map.of("zone", "second")));
+        registry = new Leaps(oldest).to(400);
+
+        assertThat(rowsAfterRun("orders", Map.of("zone", "first"))).containsEntry("zone", "third");
+    }
+
+    @Test
+    void theNewerOfTwoLastKnownPositionsStays() throws Exception {
+        run(table("last-known", Map.of("a", "[2,0,0]", "b", "[2,0,0]")));
+
+        assertThat(rowsAfterRun("last-known", Map.of("a", "[1,0,0]", "b", "[3,0,0]")))
+                .isEqualTo(Map.of("a", "[2,0,0]", "b", "[3,0,0]"));
     }
 
     private Map<String, String> edit(String table, Map<String, String> puts, String... removals) {

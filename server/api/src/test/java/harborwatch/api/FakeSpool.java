@@ -2,12 +2,12 @@ package harborwatch.api;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import harborwatch.api.people.DeedSpool;
+import harborwatch.api.people.Spool;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** In memory. */
-public final class FakeSpool implements DeedSpool {
+public final class FakeSpool implements Spool {
     public final Map<String, String> rows = new ConcurrentHashMap<>();
 
     @Override

@@ -140,7 +140,8 @@ final class HttpFront implements AutoCloseable {
         BooleanSupplier isFinalized = data.rules()::areAllowed;
 
         var sessions = new Sessions(cluster.controller(), tokens, clock);
-        sessionReview = new SessionReview(sessions, tokens, clock, metrics);
+        sessionReview = new SessionReview(
+                sessions, tokens, new SpoolFolder(config.data().resolve("unsaved-sessions")), clock, metrics);
         var ledger = new SensorLedger(limits.sensors(), () -> cluster.upgrade().level(), clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
@@ -177,7 +178,7 @@ final class HttpFront implements AutoCloseable {
                 () -> cluster.upgrade().level(),
                 archive::holds,
                 clock);
-        auditLog = new AuditLog(deeds, new DeedFolder(config.data().resolve("unsaved-deeds")), clock);
+        auditLog = new AuditLog(deeds, new SpoolFolder(config.data().resolve("unsaved-deeds")), clock);
         var notes = new NoteEndpoints(
                 cluster.controller(),
                 track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),

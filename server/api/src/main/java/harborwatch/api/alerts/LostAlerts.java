@@ -46,6 +46,10 @@ public final class LostAlerts {
                 && later.escalatedIn() <= earlier.escalatedIn()
                 && !BackedUpCases.wasCalledAfter(current, close.timeMs());
         AlertDraft both = (staysClosed ? earlier : later).draft();
+        Alert.Mark seen = earlier.acknowledged();
+        if (seen != null && both.acknowledged == null && later.escalatedIn() <= earlier.escalatedIn()) {
+            both.acknowledged = seen;
+        }
         both.notes.addAll(Stream.concat(earlier.notes().stream(), later.notes().stream())
                 .filter(note -> !note.by().equals(Alert.SYSTEM) && !both.notes.contains(note))
                 .limit(Math.max(0, MOST_NOTES - both.notes.size()))

@@ -99,7 +99,7 @@ public final class BackupEndpoints implements Endpoints {
         /** Releases up to 0.12.0 give none of the last three. */
         public Listing {
             laterItems = Objects.requireNonNullElse(laterItems, List.of());
-            edits = Objects.requireNonNullElse(edits, new Edits(Map.of()));
+            edits = Objects.requireNonNullElse(edits, Edits.UNKNOWN);
         }
     }
 
@@ -152,9 +152,17 @@ public final class BackupEndpoints implements Endpoints {
                     var laterItems = new ArrayList<BackupItem>();
                     ClusterState listed = state.get();
                     int level = new Upgrade(listed).level();
+                    List<Bundle> bundles = overflow.all();
+                    long overflownUntil = bundles.stream()
+                            .filter(bundle -> bundle.kind() == Bundle.Kind.DEEDS)
+                            .mapToLong(bundle -> bundle.span().to())
+                            .max()
+                            .orElse(1);
+                    tables.computeIfPresent(
+                            BackupTable.AUDIT,
+                            (_, item) -> new BackupItem(item.id(), item.version(), item.parts(), overflownUntil));
                     tables.forEach((table, item) -> (table.isLaterThan(level) ? laterItems : items).add(item));
-                    overflow.all()
-                            .forEach(bundle -> laterItems.add(new BackupItem(bundle.name(), BackupItem.FINAL, 1, 0)));
+                    bundles.forEach(bundle -> laterItems.add(new BackupItem(bundle.name(), BackupItem.FINAL, 1, 0)));
                     return Replies.JSON.writeValueAsBytes(new Listing(
                             cluster,
                             now,
@@ -210,7 +218,16 @@ public final class BackupEndpoints implements Endpoints {
             // The listing may have come from a node with a newer copy.
             Replies.when(
                     request,
-                    registry.sync().thenCompose(_ -> rowsOf(table)).thenApplyAsync(rows -> partOf(rows, part, parts)),
+                    registry.sync()
+                            .thenCompose(_ -> rowsOf(table))
+                            .thenApplyAsync(
+                                    rows -> partOf(
+                                            table == BackupTable.AUDIT && item.asOf() > 0
+                                                    ? SavedDeeds.withOverflowAfter(item.asOf(), rows, overflow)
+                                                    : rows,
+                                            part,
+                                            parts),
+                                    Thread::startVirtualThread),
                     bytes -> Replies.bytes(request, "application/octet-stream", bytes));
         } else if (item.id().startsWith(Bundle.PREFIX)) {
             Bundle bundle = Bundle.named(item.id());

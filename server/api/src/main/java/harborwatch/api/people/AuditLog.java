@@ -44,14 +44,14 @@ public final class AuditLog implements Endpoints {
     private record Unsaved(String row, CompletableFuture<Boolean> isSavedInTime) {}
 
     private final SavedDeeds saved;
-    private final DeedSpool spool;
+    private final Spool spool;
     private final Executor disk = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     private final InstantSource clock;
     private final Map<String, Unsaved> waiting = new LinkedHashMap<>();
     private boolean isWriting;
     private boolean hasMoreOnDisk;
 
-    public AuditLog(SavedDeeds saved, DeedSpool spool, InstantSource clock) {
+    public AuditLog(SavedDeeds saved, Spool spool, InstantSource clock) {
         this.saved = saved;
         this.clock = clock;
         this.spool = spool;

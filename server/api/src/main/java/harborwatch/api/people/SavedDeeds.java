@@ -64,6 +64,7 @@ public final class SavedDeeds {
     private static final long SPILL_AGAIN_MS = 30_000;
     private static final long ARCHIVE_PATIENCE_S = 30;
     private static final int MOST_IN_A_PAGE = 10_000;
+    private static final int MOST_BUNDLES_OF_A_TABLE = 40;
 
     /** Only older deeds give way to their doer's new ones. */
     private static final Duration KEPT_AT_LEAST = Duration.ofDays(7);
@@ -243,14 +244,28 @@ public final class SavedDeeds {
     private void shelveOverflow(DeedShelf shelf) {
         for (Bundle bundle : overflow.touching(Bundle.Kind.DEEDS, Period.before(Long.MAX_VALUE))) {
             var rows = new HashMap<String, String>();
-            if (overflow.read(bundle, bytes -> {
-                String row = new String(bytes, UTF_8);
-                rows.put(deedIn(row).id(), row);
-            })) {
+            if (readInto(rows, bundle, overflow)) {
                 move(shelf, rows.entrySet().stream());
                 overflow.remove(List.of(bundle));
             }
         }
+    }
+
+    /** The table's rows, and those that have left it since a backup listed the bundles up to a time. It blocks. */
+    public static Map<String, String> withOverflowAfter(long time, Map<String, String> table, Overflow overflow) {
+        var rows = new HashMap<String, String>();
+        overflow.touching(Bundle.Kind.DEEDS, new Period(time + 1, Long.MAX_VALUE)).stream()
+                .limit(MOST_BUNDLES_OF_A_TABLE)
+                .forEach(bundle -> readInto(rows, bundle, overflow));
+        rows.putAll(table);
+        return rows;
+    }
+
+    private static boolean readInto(Map<String, String> rows, Bundle bundle, Overflow overflow) {
+        return overflow.read(bundle, bytes -> {
+            String row = new String(bytes, UTF_8);
+            rows.put(deedIn(row).id(), row);
+        });
     }
 
     private void noteDropped(long until) {

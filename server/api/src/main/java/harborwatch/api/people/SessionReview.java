@@ -57,10 +57,15 @@ public final class SessionReview implements AutoCloseable {
     private static final Duration SAVE_AGAIN_AFTER = Duration.ofMillis(250);
     private static final int CHECKS_AT_ONCE = 16;
 
+    private record Rotation(String spent, String next) {}
+
     private final Sessions sessions;
     private final Registry registry;
     private final Tokens tokens;
     private final InstantSource clock;
+
+    /** The answers that the controller has yet to take, by the session's hash. */
+    private final Spool unsaved;
 
     /** When each session was last vouched for, or else tried by this node. */
     private final Map<String, Long> triedMs = new ConcurrentHashMap<>();
@@ -70,14 +75,19 @@ public final class SessionReview implements AutoCloseable {
 
     private volatile boolean providerIsSilent;
     private volatile long failedMs;
+    private volatile long outOfTouchMs;
     private volatile boolean closed;
+    private volatile boolean hasReadTheDisk;
     private CompletableFuture<Void> round = CompletableFuture.allOf();
 
-    public SessionReview(Sessions sessions, Tokens tokens, InstantSource clock, PrometheusRegistry metrics) {
+    public SessionReview(
+            Sessions sessions, Tokens tokens, Spool unsaved, InstantSource clock, PrometheusRegistry metrics) {
         this.sessions = sessions;
         this.tokens = tokens;
+        this.unsaved = unsaved;
         this.clock = clock;
         registry = tokens.registry();
+        outOfTouchMs = clock.millis();
         GaugeWithCallback.builder()
                 .name("harborwatch_sessions_unchecked")
                 .help("Sessions about which no node has had the provider's answer in time.")
@@ -90,6 +100,7 @@ public final class SessionReview implements AutoCloseable {
         if (!tokens.freshness().isCurrent()) {
             // When the controller is back, answers that wait to be saved go first.
             failedMs = clock.millis();
+            outOfTouchMs = failedMs;
         } else if (!closed && round.isDone() && !rows().isEmpty()) {
             long delayMs = Math.min(lowerNodesUp * TURN_MS, LAST_TURN_MS);
             round = registry.sync().thenRunAsync(() -> reviewAll(intervalMs() + delayMs), Sessions.WAITING);
@@ -118,6 +129,9 @@ public final class SessionReview implements AutoCloseable {
     }
 
     private void reviewAll(long dueAfterMs) {
+        if (!hasReadTheDisk) {
+            saveWhatTheLastRunLeft();
+        }
         Set<String> hashes = rows().keySet();
         triedMs.keySet().retainAll(hashes);
         questionsLeft.set(providerIsSilent ? 1 : hashes.size());
@@ -133,6 +147,15 @@ public final class SessionReview implements AutoCloseable {
                     failures.size(),
                     Replies.JSON.writeValueAsString(failures.getFirst()));
         }
+    }
+
+    private void saveWhatTheLastRunLeft() {
+        unsaved.some(Integer.MAX_VALUE).forEach((hash, row) -> {
+            Rotation rotation = Replies.JSON.readValue(row, Rotation.class);
+            amend(hash, now -> now.refreshToken().equals(rotation.spent) ? now.with(rotation.next, null) : now);
+            unsaved.remove(hash);
+        });
+        hasReadTheDisk = true;
     }
 
     private Optional<String> tryToReview(String hash, long dueAfterMs) {
@@ -224,7 +247,12 @@ public final class SessionReview implements AutoCloseable {
         }
         // Saved first, since learning whom it is for may fail.
         String next = Objects.requireNonNullElse(word.refreshToken(), spent);
-        amend(grant.hash(), now -> now.refreshToken().equals(spent) ? now.with(next, now.claim()) : now);
+        if (!next.equals(spent)) {
+            // The controller may have stopped, and this node be about to.
+            unsaved.put(grant.hash(), Replies.JSON.writeValueAsString(new Rotation(spent, next)));
+            amend(grant.hash(), now -> now.refreshToken().equals(spent) ? now.with(next, now.claim()) : now);
+            unsaved.remove(grant.hash());
+        }
 
         Provider.Person person = provider.personIn(word);
         if (!person.subject().equals(session.subject())) {
@@ -311,7 +339,8 @@ public final class SessionReview implements AutoCloseable {
 
     private boolean isClaimed(Session session) {
         Session.Claim claim = session.claim();
-        return claim != null && since(claim.atMs()) < CLAIM_MS;
+        // After an outage, its node gets time to come back with the answer.
+        return claim != null && (since(claim.atMs()) < CLAIM_MS || since(outOfTouchMs) < ALL_HAVE_TRIED_MS);
     }
 
     private boolean isUnchecked(Session session) {

@@ -118,12 +118,13 @@ public final class SignInEndpoints implements Endpoints {
                     "this needs the provider's code, the verifier of 43 to 128 characters, and the page's redirect_uri");
         }
         String from = request.request().remoteAddress().hostAddress();
-        if (!signIns.tryToEnter(from)) {
-            throw new ApiException(429, "too many are signing in at once");
-        }
-        CompletableFuture<Sessions.Opened> opened = CompletableFuture.completedFuture(page)
-                .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
-                .whenComplete((_, _) -> signIns.leave(from));
+        CompletableFuture<Void> turn = signIns.enter(from);
+        request.addEndHandler(_ -> turn.cancel(false));
+        CompletableFuture<Sessions.Opened> opened = turn.thenComposeAsync(
+                _ -> CompletableFuture.completedFuture(page)
+                        .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
+                        .whenComplete((_, _) -> signIns.leave(from)),
+                Sessions.WAITING);
         Replies.when(
                 request,
                 opened,

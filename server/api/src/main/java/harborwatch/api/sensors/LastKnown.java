@@ -55,6 +55,17 @@ public record LastKnown(Registry registry, InstantSource clock) {
         }
     }
 
+    /** The rows of an earlier table that are newer than another's, as far as a table has room for them. */
+    public static List<Map.Entry<String, String>> lostBetween(Map<String, String> earlier, Map<String, String> now) {
+        var both = new HashMap<>(now);
+        earlier.forEach((identity, row) -> both.merge(
+                identity, row, BinaryOperator.maxBy(Comparator.comparingLong(one -> Position.decode(one).time))));
+        both.keySet().removeAll(oldestIn(both, Math.max(0, both.size() - MOST)));
+        return both.entrySet().stream()
+                .filter(row -> !row.getValue().equals(now.get(row.getKey())))
+                .toList();
+    }
+
     /** By identity. */
     public Map<String, Position> in(Bbox box) {
         long oldestMs = clock.millis() - KEPT_MS;

@@ -16,6 +16,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import harborwatch.api.FakeNode;
+import harborwatch.api.FakeSpool;
 import harborwatch.api.access.FoundingToken;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
@@ -58,6 +59,7 @@ final class SessionsTest {
     private final InstantSource clock = () -> Instant.ofEpochMilli(nowMs.get());
     private final Tokens tokens = new Tokens(new FoundingToken(1, Tokens.hash("admin"), true, node), node, clock);
     private final Sessions sessions = new Sessions(node, tokens, clock);
+    private final FakeSpool disk = new FakeSpool();
     private final SessionReview review = newNode();
     private final AtomicInteger refreshes = new AtomicInteger();
     private final AtomicInteger rotations = new AtomicInteger();
@@ -308,6 +310,20 @@ final class SessionsTest {
     }
 
     @Test
+    void anAnswerThatComesOnceTheControllerHasStoppedIsSavedAtTheNextStart() throws InterruptedException {
+        String hash = signIn();
+        var _ = beginSlowRefresh();
+        node.commit = new CompletableFuture<>();
+        mayAnswer.complete(null);
+        while (node.commit.getNumberOfDependents() == 0) {
+            Thread.sleep(10);
+        }
+        node.commit = CompletableFuture.allOf();
+
+        assertGoesOn(hash);
+    }
+
+    @Test
     void whileAnswersGoOnBeingLostNoFurtherTokenIsSpent() {
         String hash = signIn();
         losesAnswers = true;
@@ -352,7 +368,7 @@ final class SessionsTest {
     }
 
     private SessionReview newNode() {
-        return new SessionReview(sessions, tokens, clock, new PrometheusRegistry());
+        return new SessionReview(sessions, tokens, disk, clock, new PrometheusRegistry());
     }
 
     private void assertGoesOn(String hash) {

@@ -57,7 +57,7 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
             case Change.TableEdit edit -> {
                 var next = new HashMap<>(tables);
                 next.put(edit.table(), Table.copyOf(table(edit.table())).after(edit.puts(), edit.removals()));
-                if (Edits.areKeptOf(edit.table())) {
+                if (Edits.areChangedBy(edit.table(), this)) {
                     next.put(Tables.EDITS, Edits.after(this, edit));
                 }
                 yield new ClusterState(version + 1, topology, Map.copyOf(next));

@@ -3,7 +3,7 @@ package harborwatch.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
-import harborwatch.api.people.DeedSpool;
+import harborwatch.api.people.Spool;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -16,12 +16,12 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file on this node's disk for each deed that the controller has yet to save. */
-record DeedFolder(Path folder) implements DeedSpool {
-    private static final Logger LOG = LoggerFactory.getLogger(DeedFolder.class);
+/** A file on this node's disk for each row that the controller has yet to save. */
+record SpoolFolder(Path folder) implements Spool {
+    private static final Logger LOG = LoggerFactory.getLogger(SpoolFolder.class);
     private static final String SUFFIX = ".deed";
 
-    /** On a failing disk the deed goes ahead all the same, and the node's log has it. */
+    /** On a failing disk the work goes ahead all the same. */
     @Override
     public void put(String id, String row) {
         try {
@@ -50,7 +50,7 @@ record DeedFolder(Path folder) implements DeedSpool {
                 readInto(rows, each.next());
             }
         } catch (NoSuchFileException _) {
-            // No deed has ever had to wait.
+            // Nothing has ever had to wait.
         } catch (IOException e) {
             warn(e);
         }

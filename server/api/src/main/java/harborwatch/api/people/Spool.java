@@ -2,8 +2,8 @@ package harborwatch.api.people;
 
 import java.util.Map;
 
-/** Where a node keeps the deeds that the controller has yet to save, past a kill. Its methods block, and are for one thread at a time. */
-public interface DeedSpool {
+/** Where a node keeps the rows that the controller has yet to save, past a kill. Its methods block, and take one id on one thread at a time. */
+public interface Spool {
     void put(String id, String row);
 
     void remove(String id);

@@ -7,10 +7,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DeedFolderTest {
+class SpoolFolderTest {
     @Test
     void itHasTheNewestOfEachDeedUntilThatIsRemoved(@TempDir Path data) {
-        var folder = new DeedFolder(data.resolve("unsaved-deeds"));
+        var folder = new SpoolFolder(data.resolve("unsaved-deeds"));
         assertThat(folder.some(9)).isEmpty();
         folder.put("1-a", "asked");
         folder.put("1-a", "answered");
