@@ -4,6 +4,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 ## Tried and not shown
 
+- Among 50,000 zones, one alert of 48 once never came. An independent run got all of 2,900, and another all of 480 while a node was killed.
 - A node that returns after a vouch stops once for each diverged log. In one run with four nodes it stopped once in all.
 - Large packets that are lost on their way to a worker keep rows from it for good. The worker resigned after about 8 s, and the others then saved everything.
 - Only 32 nameless endings are kept, so a closed call may return. Its closed alert still covers it (`DistressSignalsTest.aNamelessCallStaysClosedAfterManyOthers`).
@@ -42,7 +43,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 - Editing a hold of distress stops it from following the casualty, and holds do not follow a casualty's earlier id. `GET /v1/alerts` with `from` and `to` leaves no deed.
 - Radar tracks abreast in a bend raised `collision` in 3 pairs of 3 in one run, and in none of 5 in another. With 40 m of error, a real collision in a turn was called in only 1 pair of 3.
-- Among 50,000 zones, one alert of 48 never came. An independent run got all of 2,900.
 - A named hull that gives two echoes and then loses one may stay live twice.
 - An `identify`, a note or a zone that lies in a paused node may undo a later one.
 - In recorded runs with faults, two trails had gaps, playback differed five times, and a small sender was refused 24 times. `cot` once fell silent.
