@@ -94,6 +94,21 @@ class NamedShipsLiveOnceTest {
                 .hasSize(2 + otherShips);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void farNamesakesThatReportTogetherOnTwoShardsAreBothLive(int everyS) {
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 240_000_000 ? 1 : 0);
+        desk.play(0, 90, second -> {
+            for (int ship = 0; ship < 20 && second % everyS == 0; ship++) {
+                desk.fix("ais", "mmsi:24000010" + ship % 10, ship < 10 ? 0 : 140_000, 20_000 * (ship % 10), 0, 0);
+                desk.stateError(5);
+            }
+            if (second > 30) {
+                assertThat(desk.liveRows()).as("second %d", second).hasSize(20);
+            }
+        });
+    }
+
     /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */
     private static int longestDoubleS(int seed, int shortestM, int longestM) {
         var desk = new Desk();

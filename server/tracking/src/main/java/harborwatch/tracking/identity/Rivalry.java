@@ -82,8 +82,20 @@ public final class Rivalry {
                 } else if (!own.isShared || own.credit != Credit.SOUND || mayHaveGone(track, fix)) {
                     own.opening = Course.of(fix, track);
                 }
+            } else if (spokeWith(track, other) && fix.timeMs - own.heardMs < IN_RHYTHM * 1_000 * own.intervalS) {
+                own.isShared = true;
             }
         }
+    }
+
+    /** The ghost of a namesake that reports at the same moments is always a report behind. */
+    private static boolean spokeWith(Track track, Track other) {
+        return other.isGhost()
+                && other.transponder.intervalS > 0
+                && Math.abs(track.transponder.heardMs - other.transponder.heardMs) < Transponder.ECHO_MS
+                && !succeeds(track, other)
+                && !succeeds(other, track)
+                && !Identities.haveSwapped(track, other);
     }
 
     /** True if a track's own ship may have gone, so that a fix on it is a namesake's false one. */
