@@ -129,7 +129,7 @@ public final class Births {
 
         if ((track.isFlying() && !hadRivals)
                 || (updater.wasSurprised() && (isYoung || !hadRivals))
-                || (isYoung && plot.isAmongFew())) {
+                || (isYoung && (plot.isAmongFew() || plot.isAmongFewRough()))) {
             adoptIfProven(follow(plot), plot, track);
         } else if (isYoung && !hadRivals) {
             runs.remember(plot).track = track;
@@ -139,7 +139,7 @@ public final class Births {
     /** For a coarse plot that a ship can explain. An aircraft's plots fall on ships too, so it starts one if it proves one. */
     boolean startsFlight(Report plot, Contest contest) {
         plot.sensor.strayField.count(plot);
-        if (!plot.isAmongFew()) {
+        if (!plot.isAmongFew() && !plot.isAmongFewRough()) {
             return false;
         }
         Stray stray = follow(plot);

@@ -13,6 +13,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.sensor.Rhythm;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,19 @@ final class Runs {
     /** So many of the strays around a plot may be its own object's. */
     private static final int OWN_STRAYS = 6;
 
+    /** Sea clutter would crowd the strays of a radar that watches the air out of every search, so each tile has these lists. */
+    private enum Sort {
+        MANY,
+        FEW,
+        /** These are on one of the others too. */
+        ROUGH;
+
+        long keyOf(long tile) {
+            return 3 * tile + (this == MANY ? 0 : this == FEW ? 1 : 2);
+        }
+    }
+
     private final AwakeClock clock;
-    /** Sea clutter would crowd the few strays of a radar that watches the air out of every search, so each tile has two lists. */
     private final Long2ObjectOpenHashMap<Strays> byTile = new Long2ObjectOpenHashMap<>();
 
     private long sweptMs;
@@ -64,6 +76,7 @@ final class Runs {
     private final double[] ageS = new double[MOST_COMPARED];
     private int count;
     private double fastestMps;
+    private boolean wantsOnlyRough;
     /** The one that a newer stray replaces, once there is no room. */
     private int toReplace;
 
@@ -82,14 +95,26 @@ final class Runs {
         stray.chancePerM2 = plot.chancePerM2();
         stray.scansPerMs = scansPerMs(plot.sensor.rhythm);
         long tile = TILING.tileAt(plot.position.latE7, plot.position.lonE7);
-        byTile.computeIfAbsent(keyOf(tile, plot.isAmongFew()), (long _) -> new Strays())
-                .add(plot, stray);
+        listOf(tile, plot.isAmongFew() ? Sort.FEW : Sort.MANY).add(plot, stray);
+        if (plot.isAmongFewRough()) {
+            listOf(tile, Sort.ROUGH).add(plot, stray);
+        }
         return stray;
+    }
+
+    private Strays listOf(long tile, Sort sort) {
+        return byTile.computeIfAbsent(sort.keyOf(tile), (long _) -> new Strays());
     }
 
     /** As {@link #remember}, with the likeliest run that ends with it. */
     Stray follow(Report plot) {
-        gather(plot);
+        gather(plot, false);
+        if (count >= FEW
+                && plot.isAmongFewRough()
+                && Arrays.stream(strays, 0, count).anyMatch(other -> other.isSharp && other.sensor != plot.sensor)) {
+            // Those of the radars that watch the sea would crowd its earlier scans out, and make any run seem chance.
+            gather(plot, true);
+        }
         Stray stray = remember(plot);
         weighSurroundings(stray);
         for (int last = 0; last < count; last++) {
@@ -178,7 +203,8 @@ final class Runs {
         return plot.hasVelocity() || square(east[stray]) + square(north[stray]) > square(SLOWEST_MPS * ageS[stray]);
     }
 
-    private void gather(Report plot) {
+    private void gather(Report plot, boolean onlyRough) {
+        wantsOnlyRough = onlyRough;
         strays = new Stray[MOST_COMPARED];
         Rhythm rhythm = plot.sensor.rhythm;
         double periodMs = rhythm.isCurrent() ? rhythm.periodMs() : MEMORY_MS;
@@ -216,14 +242,10 @@ final class Runs {
     }
 
     private void gatherIn(long tile, Report plot, double horizonMs) {
-        gatherIn(byTile.get(keyOf(tile, true)), plot, horizonMs);
-        if (!plot.isAmongFew()) {
-            gatherIn(byTile.get(keyOf(tile, false)), plot, horizonMs);
+        gatherIn(byTile.get((wantsOnlyRough ? Sort.ROUGH : Sort.FEW).keyOf(tile)), plot, horizonMs);
+        if (!wantsOnlyRough && !plot.isAmongFew()) {
+            gatherIn(byTile.get(Sort.MANY.keyOf(tile)), plot, horizonMs);
         }
-    }
-
-    private static long keyOf(long tile, boolean isAmongFew) {
-        return 2 * tile + (isAmongFew ? 1 : 0);
     }
 
     private void gatherIn(@Nullable Strays there, Report plot, double horizonMs) {

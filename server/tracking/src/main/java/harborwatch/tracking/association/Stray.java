@@ -20,6 +20,7 @@ final class Stray {
 
     final Sensor sensor;
     final long timeMs;
+    final boolean isSharp;
     /** The track that it began or moved, if any. */
     @Nullable
     Track track;
@@ -45,6 +46,7 @@ final class Stray {
     Stray(Report plot) {
         sensor = plot.sensor;
         timeMs = plot.timeMs;
+        isSharp = plot.errorM <= Report.ROUGH_M;
         ee = (float) plot.error.ee;
         en = (float) plot.error.en;
         nn = (float) plot.error.nn;

@@ -34,6 +34,8 @@ public final class Report {
     private static final double NOTABLE_CLUTTER_PER_M2 = 2.5e-7;
 
     private static final double FEW_PER_M2_MS = 2e-11;
+    private static final double FEW_ROUGH_PER_M2_MS = 16 * FEW_PER_M2_MS;
+    public static final double ROUGH_M = 40;
 
     public static final double REACH_SIGMAS = 4;
     private static final double ASSUMED_REACH_M = 400;
@@ -234,6 +236,11 @@ public final class Report {
     /** True where so few such plots come in a second that a search over a flight's last scans finds only a handful. */
     public boolean isAmongFew() {
         return chancePerM2() < FEW_PER_M2_MS * sensor.strayField.periodMs();
+    }
+
+    /** True for a plot as rough as those of radars that watch the air, where few enough such come for a search of them alone. */
+    public boolean isAmongFewRough() {
+        return errorM > ROUGH_M && chancePerM2() < FEW_ROUGH_PER_M2_MS * sensor.strayField.periodMs();
     }
 
     /** What the plot costs as clutter, when it is weighed for a flight. */
