@@ -172,14 +172,21 @@ public final class Gate {
     /** A trail is so vague across a long outage that any neighbour's backlog fits it. A named ship's own fixes will draw it. */
     private boolean isOffItsWayInAnOutage(Track track, Report report) {
         Outage outage = tracks.clock.outage();
-        return report.timeMs < outage.untilMs()
-                && outage.lengthMs() > Verdict.LATE_AFTER_MS
-                && track.timeMs > report.timeMs
-                && track.hasIdentity()
-                && !report.hasIdentity()
-                && !track.isFlying()
-                && residual.length() > FOUND_AGAIN_M
-                && predicted.spreadM() > report.errorM;
+        if (report.timeMs >= outage.untilMs()
+                || track.timeMs <= report.timeMs
+                || !track.hasIdentity()
+                || report.hasIdentity()
+                || track.isFlying()
+                || predicted.spreadM() <= report.errorM) {
+            return false;
+        }
+        // A ship that has turned on the way now moves otherwise than the straight line across the gap.
+        double turnedM = Math.hypot(predicted.u - track.eastMps, predicted.v - track.northMps)
+                * (track.timeMs - report.timeMs)
+                * 1e-3;
+        return (outage.lengthMs() > Verdict.LATE_AFTER_MS && residual.length() > FOUND_AGAIN_M)
+                || (onTrail
+                        && residual.length() > turnedM + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn));
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {
