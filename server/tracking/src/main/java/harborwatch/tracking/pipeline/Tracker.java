@@ -168,6 +168,7 @@ public final class Tracker implements Tracking {
         enter(nowMs);
         TrackerSnapshot snapshot = TrackerSnapshot.of(sensorModels);
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
+        SensorSnapshot.readLinks(snapshot.links(), sensors);
         tracks.radarCover.read(snapshot.cover());
         lifecycle.closures.read(snapshot.closed());
         snapshotAwakeMs = clock.awakeMs();
@@ -320,7 +321,8 @@ public final class Tracker implements Tracking {
                         SensorSnapshot.write(sensors, clock.awakeMs()),
                         tracks.radarCover.write(),
                         lifecycle.closures.write(),
-                        mayBeAskedForLosses ? tracks.losses.write(snapshotOutage.fromMs()) : tracks.losses.writeNone())
+                        mayBeAskedForLosses ? tracks.losses.write(snapshotOutage.fromMs()) : tracks.losses.writeNone(),
+                        SensorSnapshot.writeLinks(sensors))
                 .toBytes();
     }
 

@@ -6,14 +6,14 @@ import harborwatch.tracking.sensor.Outage;
 
 /**
  * What a tracker leaves for its successor, besides its rows: the last outage, a {@code SensorSnapshot}, its {@link
- * RadarCover}, the areas that overload has lately closed, and its {@code Losses}.
+ * RadarCover}, the areas that overload has lately closed, its {@code Losses}, and the sensors' links.
  */
-record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] closed, byte[] losses) {
-    /** Format 1 is a {@code SensorSnapshot} alone. It serves while there is nothing else to say. Format 2 lacks the areas. Releases up to 0.12.0 pass over the losses. */
+record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] closed, byte[] losses, byte[] links) {
+    /** Format 1 is a {@code SensorSnapshot} alone. It serves while there is nothing else to say. Format 2 lacks the areas. Releases up to 0.12.0 pass over the losses and the links. */
     private static final int FORMAT = 3;
 
     byte[] toBytes() {
-        return outage.equals(Outage.NONE) && cover.length + closed.length == 0
+        return outage.equals(Outage.NONE) && cover.length + closed.length + links.length == 0
                 ? sensors
                 : new ByteWriter()
                         .putByte(FORMAT)
@@ -22,7 +22,8 @@ record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] close
                         .putBlob(sensors)
                         .putBlob(cover)
                         .putBlob(closed)
-                        .putLastBlob(losses)
+                        .putBlob(losses)
+                        .putLastBlob(links)
                         .toBytes();
     }
 
@@ -34,7 +35,8 @@ record TrackerSnapshot(Outage outage, byte[] sensors, byte[] cover, byte[] close
                         in.getBlob(),
                         in.getLastBlob(),
                         in.getLastBlob(),
+                        in.getLastBlob(),
                         in.getLastBlob())
-                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0], new byte[0], new byte[0]);
+                : new TrackerSnapshot(Outage.NONE, bytes, new byte[0], new byte[0], new byte[0], new byte[0]);
     }
 }

@@ -42,6 +42,8 @@ public final class Sensor {
     private static final int HAS_TURN = 4;
     private static final int HAS_STRAYS = 8;
     private static final int HAS_BEARINGS = 16;
+    private static final int SHOWN_DELAY = 1;
+    private static final int IS_PROMPT = 2;
 
     public final String name;
     /** The same at every tracker, and never zero. */
@@ -110,8 +112,8 @@ public final class Sensor {
 
     /** Follows the newest report of a scan. After a silence, the backlog's gaps say nothing about tracks. */
     void advance(long timeMs, long nowMs) {
-        if (Double.isNaN(usualDelayMs)) {
-            usualDelayMs = (double) Math.min(nowMs - timeMs, 1_000);
+        if (progressedAtMs == 0) {
+            usualDelayMs = Double.isNaN(usualDelayMs) ? (double) Math.min(nowMs - timeMs, 1_000) : usualDelayMs;
             flowingSinceMs = timeMs;
         } else if (timeMs <= progressMs) {
             return;
@@ -294,6 +296,23 @@ public final class Sensor {
 
     public boolean wasFlowingAt(int timeMs) {
         return progressMs - flowingSinceMs > 3_600_000 || timeMs - (int) flowingSinceMs >= 0;
+    }
+
+    /** What is known of the way that its reports come by. */
+    void writeLink(ByteWriter out) {
+        out.putFloat((float) usualDelayMs)
+                .putFloat(repeatShare)
+                .putByte((hasShownItsDelay ? SHOWN_DELAY : 0) | (isPrompt ? IS_PROMPT : 0));
+        fixScatter.write(out);
+    }
+
+    void readLink(ByteReader in) {
+        usualDelayMs = in.getFloat();
+        repeatShare = in.getFloat();
+        int flags = in.getByte();
+        hasShownItsDelay = (flags & SHOWN_DELAY) != 0;
+        isPrompt = (flags & IS_PROMPT) != 0;
+        fixScatter.read(in);
     }
 
     /** Its progress is left out: it is as of now, and the reader will see for itself. */

@@ -16,6 +16,7 @@ public final class SensorSnapshot {
 
     private static final int FORMAT = 1;
     private static final int MOST_BYTES = 256 << 10;
+    private static final int MOST_LINK_BYTES = 32 << 10;
 
     private SensorSnapshot() {}
 
@@ -42,6 +43,23 @@ public final class SensorSnapshot {
             known.get(i).write(out.putString(known.get(i).name), awakeMs);
         }
         return known.isEmpty() ? NONE : out.toBytes();
+    }
+
+    /** Without these, a successor would take a slow link's reports for a backlog, and a late relay's for news. */
+    public static byte[] writeLinks(Sensors sensors) {
+        var out = new ByteWriter();
+        for (Sensor sensor : sensors.all()) {
+            if (out.size() < MOST_LINK_BYTES && !sensor.isSupervisor) {
+                sensor.writeLink(out.putString(sensor.name));
+            }
+        }
+        return out.toBytes();
+    }
+
+    public static void readLinks(byte[] links, Sensors sensors) {
+        for (var in = new ByteReader(links); in.remaining() > 0; ) {
+            sensors.named(in.getString()).readLink(in);
+        }
     }
 
     /** Takes in each sensor of which the writer knew more than we do. */

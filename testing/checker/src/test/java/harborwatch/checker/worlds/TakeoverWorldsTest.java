@@ -37,7 +37,7 @@ class TakeoverWorldsTest {
 
     @Test
     void aWorldLooksTheSameAfterATakeover() {
-        assertThat(LongStream.of(84, 113, 243, 393))
+        assertThat(LongStream.of(84, 113, 243, 393, 5_380, 5_510, 5_569, 5_633, 5_694))
                 .noneMatch(seed ->
                         new WorldRun(Recipe.of(seed), Variant.TAKEOVER).judge().shows(Symptom.DIFFERS));
     }
