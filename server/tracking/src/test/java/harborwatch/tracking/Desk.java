@@ -145,10 +145,11 @@ final class Desk {
         unapplied.add(nextSeq++);
     }
 
-    /** Tells the trackers that overload has closed the area of a place. */
+    /** Tells the owner of a place that overload has closed its area. */
     void close(double eastM, double northM) {
         Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
-        trackers.forEach(tracker -> tracker.noteClosed(IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7)))));
+        trackers.get(owners.at(at.latE7, at.lonE7))
+                .noteClosed(IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7))));
     }
 
     void overload() {

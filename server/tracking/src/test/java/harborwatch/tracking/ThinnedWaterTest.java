@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ThinnedWaterTest {
     private static final int CLOSED_S = 40;
 
-    private final Desk desk = new Desk(391_000_000, 232_000_000, 1, (_, _) -> 0);
+    private int owner;
+    private final Desk desk = new Desk(391_000_000, 232_000_000, 2, (_, _) -> owner);
     private final Random random = new Random(1);
 
     @ParameterizedTest
@@ -45,6 +46,18 @@ class ThinnedWaterTest {
             desk.close(320, 0);
             if (second == 65) {
                 desk.failOver(0);
+            }
+        });
+    }
+
+    @Test
+    void norDoesItIfTheirCellMovesThen() {
+        assertTwoShipsDoNotSwap(second -> {
+            if (second < 64) {
+                desk.close(320, 0);
+            } else if (second == 64) {
+                owner = 1;
+                desk.moveAll(0, 1);
             }
         });
     }

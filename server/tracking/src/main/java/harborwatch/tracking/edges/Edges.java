@@ -75,6 +75,7 @@ public final class Edges {
         final LongSet movedTiles = new LongOpenHashSet(0);
         byte[] sensorModels = SensorSnapshot.NONE;
         byte[] cover = {};
+        byte[] closed = {};
     }
 
     public Edges(
@@ -221,6 +222,7 @@ public final class Edges {
         if (!parcel.movedTiles.isEmpty()) {
             parcel.sensorModels = SensorSnapshot.writeFor(parcel.movedTiles, sensors, clock.awakeMs());
             parcel.cover = tracks.radarCover.write();
+            parcel.closed = tracks.closures.write();
         }
     }
 
@@ -249,6 +251,7 @@ public final class Edges {
         }
         SensorSnapshot.read(in.getLastBlob(), sensors, clock.awakeMs());
         tracks.radarCover.read(in.getLastBlob());
+        tracks.closures.read(in.getLastBlob());
     }
 
     /** Returns the id of the twin. The rest, which a memo now holds, is learnt again. */
@@ -271,10 +274,10 @@ public final class Edges {
             var out = new ByteWriter().putByte(FORMAT);
             ObservationCodec.write(out, parcel.observations);
             out.putBlob(parcel.hops.toBytes()).putBytes(parcel.twins.toBytes(), parcel.twins.size());
-            if (parcel.cover.length == 0) {
+            if (parcel.cover.length + parcel.closed.length == 0) {
                 out.putLastBlob(parcel.sensorModels);
             } else {
-                out.putBlob(parcel.sensorModels).putBlob(parcel.cover);
+                out.putBlob(parcel.sensorModels).putBlob(parcel.cover).putLastBlob(parcel.closed);
             }
             taken.put(neighbour, new Parcel(parcel.rows, out.toBytes()));
         });

@@ -61,7 +61,7 @@ public final class Lifecycle {
     private static final long QUIET_TO_COAST_MS = 8_000;
     private static final long FIX_SUPPORTS_MS = 12_000;
     /** With no scan to say that an object has gone, its track outlasts the longest storm silence. */
-    static final long QUIET_TO_END_MS = 75_000;
+    public static final long QUIET_TO_END_MS = 75_000;
     /** A ship at anchor reports every three minutes, and may lose two reports. */
     private static final long ANCHORED_QUIET_TO_HIDE_MS = 600_000;
     /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */
@@ -94,7 +94,6 @@ public final class Lifecycle {
     private final Distinctness distinctness;
     private final WildFixes wildFixes;
     private final Swaps swaps;
-    public final Closures closures;
     private final Tracing tracing;
     private final Forerunners forerunners;
     private final Company company;
@@ -121,9 +120,8 @@ public final class Lifecycle {
         this.clock = clock;
         surroundings = new Surroundings(tracks, clock);
         swaps = new Swaps(tracks, changes);
-        closures = new Closures(clock);
         forerunners = new Forerunners(tracks);
-        tracing = new Tracing(tracks, closures, clock);
+        tracing = new Tracing(tracks, clock);
         company = new Company(tracks, sensors, changes);
         distinctness = new Distinctness(tracks);
         wildFixes = new WildFixes(tracks);

@@ -41,14 +41,12 @@ public final class Tracing {
 
     private final Tracks tracks;
     private final AwakeClock clock;
-    private final Closures closures;
     private final Position place = new Position();
     private final Position otherPlace = new Position();
     private final Measurement reach = new Measurement();
     private final Offset gap = new Offset();
 
-    Tracing(Tracks tracks, Closures closures, AwakeClock clock) {
-        this.closures = closures;
+    Tracing(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
         this.clock = clock;
     }
@@ -150,8 +148,8 @@ public final class Tracing {
         if (!Blindness.isLongUnseen(track, plot) || !isOnlyAPlace(track) || track.isSuppressed()) {
             return false;
         }
-        boolean wasClosed = closures.hid(track, track.latE7, track.lonE7)
-                || closures.hid(track, plot.position.latE7, plot.position.lonE7);
+        boolean wasClosed = tracks.closures.hid(track, track.latE7, track.lonE7)
+                || tracks.closures.hid(track, plot.position.latE7, plot.position.lonE7);
         double missM = missM(track, plot);
         boolean isOffCourse = Blindness.isOffCourse(track, missM);
         if (!wasClosed && !(isOffCourse && track.downtimeBy(clock) > Blindness.DOUBTFUL_MS)) {

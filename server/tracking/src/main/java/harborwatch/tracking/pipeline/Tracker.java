@@ -170,7 +170,7 @@ public final class Tracker implements Tracking {
         SensorSnapshot.read(snapshot.sensors(), sensors, clock.awakeMs());
         SensorSnapshot.readLinks(snapshot.links(), sensors);
         tracks.radarCover.read(snapshot.cover());
-        lifecycle.closures.read(snapshot.closed());
+        tracks.closures.read(snapshot.closed());
         snapshotAwakeMs = clock.awakeMs();
         snapshotOutage = snapshot.outage();
         Long2ObjectMap<Patch> watched = sensors.radarPatches();
@@ -290,7 +290,7 @@ public final class Tracker implements Tracking {
 
     @Override
     public void noteClosed(IntSet areas) {
-        lifecycle.closures.note(areas);
+        tracks.closures.note(areas);
     }
 
     @Override
@@ -320,7 +320,7 @@ public final class Tracker implements Tracking {
                         snapshotOutage,
                         SensorSnapshot.write(sensors, clock.awakeMs()),
                         tracks.radarCover.write(),
-                        lifecycle.closures.write(),
+                        tracks.closures.write(),
                         mayBeAskedForLosses ? tracks.losses.write(snapshotOutage.fromMs()) : tracks.losses.writeNone(),
                         SensorSnapshot.writeLinks(sensors))
                 .toBytes();

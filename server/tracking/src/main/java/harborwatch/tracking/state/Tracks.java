@@ -42,6 +42,7 @@ public final class Tracks {
     public final AwakeClock clock;
     public final Sensors sensors;
     public final RadarCover radarCover;
+    public final Closures closures;
 
     public final Timers timers;
     public final Rota rota;
@@ -66,6 +67,7 @@ public final class Tracks {
         rota = new Rota(timers);
 
         radarCover = new RadarCover(clock);
+        closures = new Closures(clock);
     }
 
     /** Holds a table's tracks from now on, but has each row read only when its turn comes, or its track is looked for. */

@@ -1,9 +1,10 @@
-package harborwatch.tracking.existence;
+package harborwatch.tracking.state;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
+import harborwatch.tracking.existence.Lifecycle;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -15,7 +16,7 @@ public final class Closures {
     private final AwakeClock clock;
     private long latestAwakeMs;
 
-    Closures(AwakeClock clock) {
+    public Closures(AwakeClock clock) {
         this.clock = clock;
         closedAwakeMs.defaultReturnValue(Long.MIN_VALUE);
     }
@@ -29,7 +30,7 @@ public final class Closures {
     }
 
     /** True if a place has been closed since a track was last heard. */
-    boolean hid(Track track, int latE7, int lonE7) {
+    public boolean hid(Track track, int latE7, int lonE7) {
         return !closedAwakeMs.isEmpty()
                 && closedAwakeMs.get(Thinning.areaOf(Cells.leafAt(latE7, lonE7))) > track.heardAwakeMs;
     }
@@ -46,9 +47,9 @@ public final class Closures {
     }
 
     public void read(byte[] closed) {
-        latestAwakeMs = clock.awakeMs();
         for (var in = new ByteReader(closed); in.remaining() > 0; ) {
-            closedAwakeMs.put(in.getInt(), latestAwakeMs - in.getVarint());
+            latestAwakeMs = clock.awakeMs();
+            closedAwakeMs.mergeLong(in.getInt(), latestAwakeMs - in.getVarint(), Math::max);
         }
     }
 }
