@@ -6,9 +6,12 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.testing.KnownBug;
 import harborwatch.tracking.Encounter.Craft;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Craft keep their own tracks and names as they meet and part. Each story returns for how many seconds one had none. */
 class EncountersTest {
@@ -147,7 +150,6 @@ class EncountersTest {
         });
     }
 
-    @KnownBug("craft-side-by-side-are-one-or-two")
     @Test
     void aBoatIsShownWhileADroneThatItLaunchedHoversOverIt() {
         assertShown(sea -> {
@@ -156,6 +158,24 @@ class EncountersTest {
             sea.launch(0, 0, 0, 0).sending(DRONE, 1).flying(Kind.DRONE, 30).withNoEcho();
             return sea.secondsWith(100, () -> !boat.isShown());
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 20})
+    void aHoveringDroneThatIsHeardLateIsLiveOnceAsItFliesOff(int speedMps) {
+        assertThat(IntStream.range(0, 20).map(seed -> {
+                    var sea = new Encounter(seed);
+                    Craft drone = sea.launch(0, 0, 0, 0);
+                    sea.play(60);
+                    drone.sending(DRONE, 1).flying(Kind.DRONE, 30);
+                    BooleanSupplier isTwice = () -> sea.desk.liveRows().size() > 1;
+                    int seconds = sea.secondsWith(40, isTwice);
+                    drone.steer(speedMps, 0, 8);
+                    seconds += sea.secondsWith(40, isTwice);
+                    drone.steer(0, speedMps, 8);
+                    return seconds + sea.secondsWith(60, isTwice);
+                }))
+                .allMatch(seconds -> seconds <= 10);
     }
 
     @KnownBug("ship-replaced-during-outage")

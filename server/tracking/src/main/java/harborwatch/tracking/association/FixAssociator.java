@@ -104,6 +104,9 @@ public final class FixAssociator {
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
             rivalry.noteBirth(track, fix, gate.candidates(fix));
+            if (fix.kind == Kind.DRONE) {
+                Encounters.noteLaunch(track, gate.candidates(fix), tracks);
+            }
         } else if (!isRelayed) {
             rivalry.noteTurn(track, fix);
             updater.apply(track, fix, contest.unopposed(Score.IDENTITY_EVIDENCE));
@@ -359,6 +362,7 @@ public final class FixAssociator {
                     || Identities.excludes(track, fix)
                     || (track.transponder.isParted && isOffItsEcho(track, fix))
                     || isRoughStray(track, fix)
+                    || Encounters.mayHaveLaunched(track, fix.kind, tracks)
                     || (bestSoFar != null && Encounters.wereApart(bestSoFar, track))
                     || mayBeBystander(track, fix)) {
                 continue;

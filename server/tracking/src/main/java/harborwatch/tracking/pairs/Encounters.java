@@ -84,6 +84,27 @@ public final class Encounters {
         return leavesPlotsTo(ship, track) && ship.isPublishedLive();
     }
 
+    /** A drone that had long hovered on one spot would have been heard before. So such an echo is rather the boat that it rises from. */
+    public static boolean mayHaveLaunched(Track boat, Kind heard, Tracks tracks) {
+        return heard == Kind.DRONE
+                && boat.isLive()
+                && !boat.hasIdentity()
+                && !flies(boat)
+                && Float.isNaN(boat.altM)
+                && boat.spanMs() > REALIGNED_MS
+                && tracks.filters.stillness(boat) > Tuning.SURELY_STILL;
+    }
+
+    /** Call it for a track that a drone's fix has just started, with the slots of those around it. */
+    public static void noteLaunch(Track drone, IntArrayList around, Tracks tracks) {
+        drone.acquaintances = around.intStream()
+                .mapToObj(tracks::at)
+                .filter(boat -> boat != null && mayHaveLaunched(boat, drone.kind, tracks))
+                .limit(MOST_REMEMBERED)
+                .map(boat -> proven(boat, Proof.TWO))
+                .toList();
+    }
+
     public boolean isDue(Track track) {
         if (!track.hasIdentity() || tracks.clock.awakeMs() < track.looksAboutAwakeMs) {
             return false;
