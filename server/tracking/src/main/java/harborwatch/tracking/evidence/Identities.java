@@ -122,6 +122,17 @@ public final class Identities {
                 && holdsAt(last, timeMs);
     }
 
+    /** True for a ship under way whose sharp fixes come on time, and state her true velocity. */
+    public static boolean isLedByItsFixes(Track track, long timeMs) {
+        Transponder own = track.transponder;
+        return track.hasIdentity()
+                && own.fix != null
+                && own.movesAsSaid
+                && own.fix.speedMps() > Motion.ANCHORED_MPS
+                && hasSharpFixes(track)
+                && !own.isOverdueAt(timeMs);
+    }
+
     public static boolean hadAFixLast(Track track) {
         return (track.hasIdentity() && track.transponder.heardMs >= track.timeMs) || track.claimTimeMs >= track.timeMs;
     }

@@ -237,7 +237,8 @@ public final class Filters {
         double wasStill = stillness(track);
         double vagueness = square(STOPPING_MPS) + square(track.errMps);
         double swiftness = track.speedSquared() / (2 * vagueness);
-        double anchorage = square(track.anchorage);
+        double anchorage =
+                track.anchorage > 0 && Identities.isLedByItsFixes(track, track.timeMs) ? 0 : square(track.anchorage);
         if (wasStill == 0 && swiftness > 4 && anchorage < 0.1) {
             stillness = 0;
             return;

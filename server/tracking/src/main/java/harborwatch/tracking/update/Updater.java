@@ -52,6 +52,7 @@ public final class Updater {
     private static final double OFF_COURSE_M = 60;
     private static final double SURPRISE_SQUARED = 4;
     private static final double SURE = 0.8;
+    private static final double CROWD_DOUBT = 8;
     private static final double JOINING_SQUARED = 14;
 
     private final Tracks tracks;
@@ -154,7 +155,7 @@ public final class Updater {
         if (plot.teaches) {
             gate.compare(track, plot);
         }
-        double doubt = 1 / contest.certainty;
+        double doubt = doubtOf(track, plot, contest);
         place.spread(plot.error.ee * doubt, plot.error.en * doubt, plot.error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, plot.timeVariance);
         if (!tracks.tallies.add(track, plot.fit, place)) {
@@ -169,6 +170,12 @@ public final class Updater {
         Pace.count(track, plot, clock.awakeMs());
         Score.credit(track, contest.evidence);
         return true;
+    }
+
+    /** By how much to widen a plot's variance. In a crowd, a ship's own fixes lead her better than plots that may be her neighbours'. */
+    private static double doubtOf(Track track, Report plot, Contest contest) {
+        boolean isLed = contest.hadRivals() && Identities.isLedByItsFixes(track, plot.timeMs);
+        return (isLed ? 1 + CROWD_DOUBT * square(square(contest.crowding)) : 1) / contest.certainty;
     }
 
     private void advance(Track track, Report report, Contest contest) {
@@ -302,7 +309,7 @@ public final class Updater {
             Foresight.weigh(track, report, contest, gate.residual.length(), seenScans);
         }
         Measurement error = report.error;
-        double doubt = report.hasIdentity() ? weighFix(track, report) : 1 / contest.certainty;
+        double doubt = report.hasIdentity() ? weighFix(track, report) : doubtOf(track, report, contest);
         place.at(offset.east, offset.north)
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(track.eastMps, track.northMps, track.timeVariance(report));

@@ -14,6 +14,10 @@ import org.junit.jupiter.api.Test;
 /** Scenarios in which the picture falls short of its aims. Each shows an open bug. */
 class ShortfallsTest {
     private static final Supplier<Score> STORM = Suppliers.memoize(() -> play("tessaly-storm", 4_000, 120, 22));
+    private static final Supplier<Score> FULL_HARBOR = Suppliers.memoize(() -> new OfflineRun(
+                    Scenario.of(Traffic.harborOnly(1_500, 0, 4)).withSeed(21), Partitioning.ONE_TRACKER)
+            .play(60)
+            .score());
 
     @KnownBug("f2-storm-doubles")
     @Test
@@ -61,10 +65,12 @@ class ShortfallsTest {
     @KnownBug("large-harbor-misnames-ships")
     @Test
     void namesAreRightInAHarborAsFullAsOneOfTwentyThousand() {
-        Scenario harbor = Scenario.of(Traffic.harborOnly(1_500, 0, 4)).withSeed(21);
-        Score score = new OfflineRun(harbor, Partitioning.ONE_TRACKER).play(60).score();
+        assertThat(FULL_HARBOR.get().names().wrong()).isLessThan(0.001);
+    }
 
-        assertThat(score.names().wrong()).isLessThan(0.001);
+    @Test
+    void itsNamedShipsAreSeldomDrawnOffByTheirNeighboursPlots() {
+        assertThat(FULL_HARBOR.get().names().wrong()).isLessThan(0.008);
     }
 
     @Test
