@@ -153,17 +153,59 @@ class OutageTest {
 
     @Test
     void norDoesItBendHerTrailOnceHerFixHasCome() {
-        assertTrailIsNotBent(46, 120);
+        assertTrailIsNotBent(namedShipBeforeAnOutage(46), 46, 120);
+    }
+
+    @Test
+    void norAfterAShortOutage() {
+        assertTrailIsNotBent(namedShipBeforeAnOutage(28), 28, 70);
+    }
+
+    @Test
+    void herOwnBacklogStillDrawsHerTurn() {
+        Desk desk = namedShipBeforeAnOutage(28);
+        desk.fix("ais", NAME, 8 * 74, 8 * 14, 8, 0);
+        desk.step();
+        for (int second = 60; second <= 82; second += 2) {
+            desk.report("radar", 8 * Math.min(second, 74), 8 * Math.max(second - 74, 0));
+            desk.stateError(10);
+            desk.backdate(desk.nowMs - Desk.START_MS - 1_000L * second);
+            desk.step(10);
+        }
+        desk.play(0, 4, _ -> {});
+
+        assertThat(desk.revisedTrails.getOrDefault(1L, new TreeMap<>()).values())
+                .anyMatch(place -> desk.missM(place, 8 * 74, 0) < 35);
+    }
+
+    @Test
+    void aNeighboursBacklogDoesNotBendHerTrailAfterATakeover() {
+        var desk = new Desk();
+        desk.play(0, 60, second -> {
+            if (second % 2 == 0) {
+                desk.report("radar", 8 * second, 0);
+                fix(desk, 8 * second, 8);
+            }
+        });
+        desk.failOver(2_000);
+
+        assertTrailIsNotBent(desk, 2, 70);
     }
 
     @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
-    void norAfterAShortOutage() {
-        assertTrailIsNotBent(28, 70);
+    void twoBoatsThatKeepTheirCoursesThroughAnOutageKeepTheirIds() {
+        Desk desk = play(
+                0,
+                List.of(new Ship(second -> new Place(5 * second, 0)), new Ship(second -> new Place(5 * second, 300))),
+                (_, _) -> {});
+
+        assertThat(desk.liveRows())
+                .hasSize(6)
+                .allMatch(row -> desk.picture.rows().id(row) <= 6);
     }
 
-    private static void assertTrailIsNotBent(int downS, double abeamM) {
-        Desk desk = namedShipBeforeAnOutage(downS);
+    private static void assertTrailIsNotBent(Desk desk, int downS, double abeamM) {
         int upS = 60 + downS;
         desk.fix("ais", "mmsi:240000001", 8 * upS, 0, 8, 90);
         desk.step();

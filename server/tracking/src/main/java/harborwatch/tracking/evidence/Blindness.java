@@ -1,6 +1,8 @@
 package harborwatch.tracking.evidence;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Trail;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.track.Track;
 
@@ -51,6 +53,15 @@ public final class Blindness {
     /** True if what is found so far off a lost track's course may as well be the neighbour whose course leads so far from it. */
     public static boolean fitsANeighbour(Track lost, double missM, double neighboursMissM) {
         return isOffCourse(lost, missM) && neighboursMissM < 2 * missM;
+    }
+
+    /** A takeover loses a ship's trail, but keeps the way that her fixes have drawn. True if that rules out an echo from before the trail. */
+    public static boolean wasElsewhere(Track ship, long timeMs, Position echo, double scatterM) {
+        return ship.hasIdentity()
+                && !ship.isFlying()
+                && timeMs < ship.transponder.heardMs
+                && (ship.trail == null || ship.trail.before((int) timeMs) == Trail.NONE)
+                && ship.transponder.route.rulesOut(timeMs, echo, ship.echoM() + scatterM);
     }
 
     /** True for a ship that scans have long missed, and whose transponder is silent too. It takes only its own fixes. */

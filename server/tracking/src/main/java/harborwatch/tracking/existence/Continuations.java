@@ -4,6 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Trail;
+import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
@@ -78,6 +79,13 @@ final class Continuations {
         offset.between(track.latE7, track.lonE7, end.latE7, end.lonE7);
         gap.at(offset.east - belief.x, offset.north - belief.y)
                 .spread(belief.xx + 2 * end.variance, belief.xy, belief.yy + 2 * end.variance);
-        return gap.distanceSquared() < GATE_SQUARED ? gap.cost(gap.distanceSquared()) : Gate.NO_FIT;
+        return gap.distanceSquared() < GATE_SQUARED
+                        && !Blindness.wasElsewhere(
+                                track,
+                                end.timeMs,
+                                position.set(end.latE7, end.lonE7),
+                                Math.sqrt(2 * GATE_SQUARED * end.variance))
+                ? gap.cost(gap.distanceSquared())
+                : Gate.NO_FIT;
     }
 }

@@ -7,6 +7,7 @@ import harborwatch.tracking.estimation.Fit;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.geometry.Measurement;
@@ -109,7 +110,10 @@ public final class Gate {
         compare(track, report);
         if (isDriftedOutOfReach(track, report)
                 || isBeyondBlindReach(track, report)
-                || isOffItsWayInAnOutage(track, report)) {
+                || isOffItsWayInAnOutage(track, report)
+                || (track.timeMs - report.timeMs >= Trails.PAST_MS
+                        && !report.hasIdentity()
+                        && Blindness.wasElsewhere(track, report.timeMs, report.position, scatterM(track, report)))) {
             return NO_FIT;
         }
         double cost = costWithin(track, report, widestSquared);
@@ -169,7 +173,7 @@ public final class Gate {
                                 + BLIND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn);
     }
 
-    /** A trail is so vague across a long outage that any neighbour's backlog fits it. A named ship's own fixes will draw it. */
+    /** A trail is so vague across an outage that any neighbour's backlog fits it. A named ship's own fixes will draw it. */
     private boolean isOffItsWayInAnOutage(Track track, Report report) {
         Outage outage = tracks.clock.outage();
         if (report.timeMs >= outage.untilMs()
@@ -185,8 +189,13 @@ public final class Gate {
                 * (track.timeMs - report.timeMs)
                 * 1e-3;
         return (outage.lengthMs() > Verdict.LATE_AFTER_MS && residual.length() > FOUND_AGAIN_M)
-                || (onTrail
-                        && residual.length() > turnedM + FOUND_SIGMAS * Math.sqrt(report.error.ee + report.error.nn));
+                || (onTrail && residual.length() > turnedM + scatterM(track, report));
+    }
+
+    /** How far from where a ship is seen her own plots can lie. */
+    private static double scatterM(Track ship, Report plot) {
+        return FOUND_SIGMAS * Math.sqrt(plot.error.ee + plot.error.nn)
+                + (Hull.isKnownLong(ship) ? Hull.reachM(ship) : 0);
     }
 
     private double costWithin(Track track, Report report, double widestSquared) {

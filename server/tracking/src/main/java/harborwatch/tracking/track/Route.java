@@ -3,6 +3,7 @@ package harborwatch.tracking.track;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,14 @@ public final class Route {
             legs = Arrays.copyOfRange(legs, legs.length == MOST_LEGS ? 1 : 0, legs.length + 1);
             legs[legs.length - 1] = fix;
         }
+    }
+
+    /** True if a plot from the time of the last leg lies further from that than its own scatter and a fix's error explain. */
+    public boolean rulesOut(long timeMs, Position plot, double scatterM) {
+        Course leg = legs.length == 0 ? null : legs[legs.length - 1];
+        return leg != null
+                && timeMs >= leg.timeMs()
+                && leg.distanceTo(timeMs, plot.latE7, plot.lonE7) > Math.hypot(scatterM, toleranceM(leg, leg.errM()));
     }
 
     /** Goes on along the legs that the same transponder has since drawn on another track. */
