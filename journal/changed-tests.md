@@ -84,3 +84,6 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `SessionsTest` does not count a probe as a question about a session.
 - `ErasTest` and `FirstEraTest` compare in the new units, with the same bounds.
 - `SignInRoomTest`'s stranger waits where it was refused.
+
+
+The tracker's `Desk.close` now tells only the area's owner, as a node does. The open bug of `OutageTest.norAfterAShortOutage` has a new test, since that one passes.

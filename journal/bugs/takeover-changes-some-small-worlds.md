@@ -1,4 +1,4 @@
-# A takeover still changes how some craft is shown, for over 24 s, in about one small world in seventy
+# A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty
 
 - State: open
 - Kind: picture
@@ -39,3 +39,19 @@ Before 0.13.0, 11 of the first 600 differed. Six changes were tried on those 600
 So ten are left. In 5358, a fix that comes just after the takeover is not heard on its track; why is not known.
 
 With [the rule for close tracks](../two-only-while-shown-two.md), nine differ, and three of the 600 have a long double, where eight had.
+
+## What is not carried over
+
+A probe copied each field of the old tracker into the new one, for the 42 of 1,500 worlds from seed 5001 in which any craft differed, those of a radar's former site too. With all fields, 38 agreed.
+It then left out one at a time. A world can need several.
+
+| state | worlds that need it |
+| --- | --- |
+| Each sensor's delay and progress, and the sensors that have fed no settled track | 12 |
+| A track's scans beyond the last 16, and since its last memo | 7 |
+| The three models apart from their mixture | 6 |
+| The trail; the last raw plots | 4; 4 |
+| A track's patch; the patches since the last snapshot; a run of dissenting fixes | 2 each |
+
+[The delays and relays are now kept](takeover-forgets-sensors-links.md). Of the 23 of those worlds that `worlds` counts, that left 18. Presuming each sensor's progress too mended one more. It was not kept, since a radar that had just failed would be charged misses.
+The rest changes with every plot, and would have to be in every row. [That was measured](../memo.md) at 25.5 bytes a report against 7.1, without the trail.

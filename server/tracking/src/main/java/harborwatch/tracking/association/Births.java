@@ -139,7 +139,7 @@ public final class Births {
     /** For a coarse plot that a ship can explain. An aircraft's plots fall on ships too, so it starts one if it proves one. */
     boolean startsFlight(Report plot, Contest contest) {
         plot.sensor.strayField.count(plot);
-        if (!plot.isAmongFew() && !plot.isAmongFewRough()) {
+        if (!plot.isAmongFew()) {
             return false;
         }
         Stray stray = follow(plot);

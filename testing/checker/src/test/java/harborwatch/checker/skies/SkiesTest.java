@@ -61,6 +61,11 @@ class SkiesTest {
     }
 
     @Test
+    void theClutterOfTheSeaRadarsDoesNotHideTheirRuns() {
+        assertThat(new SkyRun(1, false, Sort.COAST).play(700_005).liveShare()).isGreaterThan(0.91);
+    }
+
+    @Test
     void shipsBelowTakeNeitherTheirPlotsNorTheirTracks() {
         SkyScore score = new SkyRun(1, false, Sort.COAST).play(1, 2, THREADS);
 
