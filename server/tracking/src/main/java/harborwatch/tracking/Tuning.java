@@ -43,5 +43,8 @@ public final class Tuning {
     /** The ints or floats in a cache line. */
     public static final int CACHE_LINE_WORDS = 16;
 
+    /** With no scan to say that an object has gone, its track outlasts the longest storm silence. */
+    public static final long QUIET_TO_END_MS = 75_000;
+
     private Tuning() {}
 }

@@ -8,6 +8,7 @@ import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.existence.Company;
+import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Measurement;
@@ -15,6 +16,7 @@ import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.pairs.SteadyCourse;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Ends;
@@ -246,7 +248,9 @@ final class Straddles {
         plot.isFused = true;
         Looks.note(track, plot);
         if (Casualties.isAlone(track) && !Casualties.isSplit(track, plot.timeMs)) {
-            track.secondPlot = new SecondPlot(track, tracks);
+            double stillness = tracks.filters.stillness(track);
+            track.secondPlot =
+                    new SecondPlot(track, SteadyCourse.of(track, tracks), SteadyCourse.noise(stillness), stillness);
         }
         if (!plot.isLate()) {
             track.ends = reading.span == null
@@ -280,7 +284,7 @@ final class Straddles {
         if (second != null && second.provesABoat(casualty, middle, way)) {
             middle.position.move(-way.east / 2, -way.north / 2);
             Company.begin(casualty, winner(plots.indexOf(leavesMate ? mate : plot)), second.way());
-            second.putBack(casualty, tracks);
+            tracks.filters.start(casualty, second.putBack(casualty), Filters.USUAL_AGILITY, second.stillness);
         }
         return new Straddle(casualty, middle, null);
     }

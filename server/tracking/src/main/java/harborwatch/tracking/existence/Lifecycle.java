@@ -1,5 +1,7 @@
 package harborwatch.tracking.existence;
 
+import static harborwatch.tracking.Tuning.QUIET_TO_END_MS;
+
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
@@ -60,8 +62,7 @@ public final class Lifecycle {
     private static final long QUIET_TO_HIDE_MS = 5_000;
     private static final long QUIET_TO_COAST_MS = 8_000;
     private static final long FIX_SUPPORTS_MS = 12_000;
-    /** With no scan to say that an object has gone, its track outlasts the longest storm silence. */
-    public static final long QUIET_TO_END_MS = 75_000;
+
     /** A ship at anchor reports every three minutes, and may lose two reports. */
     private static final long ANCHORED_QUIET_TO_HIDE_MS = 600_000;
     /** A transponder can drop out for many minutes. Its track waits, hidden, so that the ship keeps its id. */

@@ -4,7 +4,7 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
-import harborwatch.tracking.existence.Lifecycle;
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -22,7 +22,7 @@ public final class Closures {
     }
 
     public void note(IntSet areas) {
-        if (clock.awakeMs() - latestAwakeMs > Lifecycle.QUIET_TO_END_MS) {
+        if (clock.awakeMs() - latestAwakeMs > Tuning.QUIET_TO_END_MS) {
             closedAwakeMs.clear();
         }
         latestAwakeMs = clock.awakeMs();
@@ -39,7 +39,7 @@ public final class Closures {
     public byte[] write() {
         var out = new ByteWriter();
         closedAwakeMs.forEach((area, awakeMs) -> {
-            if (clock.awakeMs() - awakeMs < Lifecycle.QUIET_TO_END_MS) {
+            if (clock.awakeMs() - awakeMs < Tuning.QUIET_TO_END_MS) {
                 out.putInt(area).putVarint(clock.awakeMs() - awakeMs);
             }
         });

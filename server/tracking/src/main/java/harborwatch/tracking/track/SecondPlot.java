@@ -3,13 +3,10 @@ package harborwatch.tracking.track;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.estimation.Gaussian;
-import harborwatch.tracking.filtering.Filters;
-import harborwatch.tracking.filtering.SteadyCourse;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.state.Tracks;
 
 /**
  * The first scans that give a lone casualty two plots. The ends of a hull lie evenly about its course, whereas beside a lifeboat one plot
@@ -23,8 +20,9 @@ public final class SecondPlot {
     /** By then the two filters agree. */
     private static final int MOST_SCANS = 12;
 
+    public final double stillness;
     private final Course origin;
-    private final double stillness;
+    private final double noise;
     private final Gaussian asEnds;
     private final Gaussian asBoat;
     private final Measurement spans = new Measurement();
@@ -32,11 +30,13 @@ public final class SecondPlot {
     private int scans;
     private double logOdds;
 
-    public SecondPlot(Track casualty, Tracks tracks) {
+    /** The course is measured from the casualty, and the noise is what may bend it. */
+    public SecondPlot(Track casualty, Gaussian course, double noise, double stillness) {
         origin = Course.of(casualty);
-        stillness = tracks.filters.stillness(casualty);
+        this.stillness = stillness;
+        this.noise = noise;
         timeMs = casualty.timeMs;
-        asEnds = SteadyCourse.of(casualty, tracks);
+        asEnds = course;
         asBoat = asEnds.copy();
     }
 
@@ -62,7 +62,7 @@ public final class SecondPlot {
     }
 
     private double take(Gaussian filter, long atMs, Measurement place) {
-        return filter.take((atMs - timeMs) * 1e-3, SteadyCourse.noise(stillness), place);
+        return filter.take((atMs - timeMs) * 1e-3, noise, place);
     }
 
     /** From the casualty to the boat. */
@@ -73,13 +73,13 @@ public final class SecondPlot {
                 .spread(share * spans.ee, share * spans.en, share * spans.nn);
     }
 
-    /** Puts the casualty back on its own plots. */
-    public void putBack(Track casualty, Tracks tracks) {
-        Gaussian own = asBoat.copy().predict((casualty.timeMs - timeMs) * 1e-3, SteadyCourse.noise(stillness));
+    /** Puts the casualty back on its own plots, and returns the belief to go on from. */
+    public Gaussian putBack(Track casualty) {
+        Gaussian own = asBoat.copy().predict((casualty.timeMs - timeMs) * 1e-3, noise);
         Position at = new Position().set(origin.latE7(), origin.lonE7()).move(own.x, own.y);
         casualty.latE7 = at.latE7;
         casualty.lonE7 = at.lonE7;
         own.x = own.y = 0;
-        tracks.filters.start(casualty, own, Filters.USUAL_AGILITY, stillness);
+        return own;
     }
 }

@@ -1,4 +1,4 @@
-package harborwatch.tracking.filtering;
+package harborwatch.tracking.pairs;
 
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.geometry.Measurement;
