@@ -209,6 +209,32 @@ class SizeTest {
     }
 
     @Test
+    void aShipGivesUpAnEchoOnceAnotherTransponderIsHeardThere() {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                ship(6 * second, 6, Outline.NONE);
+            }
+            if (second >= 40 && second % 10 == 5) {
+                Observations fixes = fix("ais", "mmsi:240000777", Kind.VESSEL, 6 * second + 90, 0);
+                fixes.speedMps[fixes.size() - 1] = 6;
+                fixes.courseDeg[fixes.size() - 1] = 90;
+            }
+            plot(second, 6 * second + 90, 0);
+        };
+        desk.play(0, 71, traffic);
+
+        desk.onlooker = step -> {
+            for (int entry = 0; entry < step.lineage().size(); entry++) {
+                assertThat(step.changes().identity(step.lineage().trackRow(entry)))
+                        .isEqualTo(Identity.keyOf("mmsi:240000777"));
+            }
+        };
+        desk.play(71, 79, traffic);
+
+        assertThat(desk.liveRows()).hasSize(2);
+    }
+
+    @Test
     void aShipGivesUpEvenAHullWithEndsOnceScansSeeSomethingAtItsAntenna() {
         desk.play(0, 110, second -> {
             if (second % 10 == 0) {

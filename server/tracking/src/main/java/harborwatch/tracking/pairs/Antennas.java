@@ -122,7 +122,7 @@ public final class Antennas {
 
     /**
      * False if another track may as well be the ship's echo: one whose hull scans have shown to reach the antenna, or for
-     * a ship that states no size, one at the antenna, or on the keel and as near to it as the echo is. For one that
+     * a ship that states no size, one at the antenna, a named one at the echo, or one on the keel and as near to it as the echo is. For one that
      * does, one at a place that is about as likely for its middle.
      */
     public boolean isOnlyEcho(Position antenna, long timeMs, Measurement toEcho, Track ship, Track echo) {
@@ -149,7 +149,7 @@ public final class Antennas {
                         : reachesTheAntenna(other, ship, echo, timeMs)
                                 || (Hull.isStatedLong(ship)
                                         ? isAboutAsLikely(other, ship, echo, toEcho)
-                                        : isAsNear(other, ship, echo, echoM, timeMs));
+                                        : isAsNear(other, ship, echo, toEcho, timeMs));
                 neighbours += other.isOnScreen() && toOther.length() < Hull.HALF_LONGEST_M ? 1 : 0;
                 if (isRival || (neighbours >= CROWD && !Hull.isStatedLong(ship))) {
                     return false;
@@ -181,11 +181,18 @@ public final class Antennas {
     }
 
     /** Call it with the way to the other set. A ship keeps the echo that it has more readily than it takes one. */
-    private boolean isAsNear(Track other, Track ship, Track echo, double echoM, long timeMs) {
+    private boolean isAsNear(Track other, Track ship, Track echo, Measurement toEcho, long timeMs) {
         boolean isNewEcho = echo != ship;
         boolean isAtTheAntenna = toOther.length() < (ship.hasEcho() ? VACANT_M / 2 : VACANT_M);
-        boolean isOnTheKeel =
-                !other.hasIdentity() && toOther.length() < echoM + LEAST_M && Hull.liesOnKeel(ship, toOther, isNewEcho);
+        boolean isOnTheKeel = !other.hasIdentity()
+                && toOther.length() < toEcho.length() + LEAST_M
+                && Hull.liesOnKeel(ship, toOther, isNewEcho);
+        if (other.isLive()
+                && other.identity != ship.identity
+                && Identities.isFresh(other, timeMs)
+                && Math.hypot(toOther.east - toEcho.east, toOther.north - toEcho.north) < VACANT_M / 2) {
+            return true;
+        }
         if (isSteadilySeen(other)) {
             return isAtTheAntenna || isOnTheKeel;
         }
