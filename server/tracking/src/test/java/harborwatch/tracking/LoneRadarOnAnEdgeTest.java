@@ -3,7 +3,6 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 class LoneRadarOnAnEdgeTest {
     private static final int FAULTS_S = 100;
 
-    @KnownBug("second-track-under-a-lone-radar")
     @Test
     void everySecondTrackIsMerged() {
         assertThat(IntStream.range(0, 100).filter(seed -> unmergedTracks(seed) > 1))

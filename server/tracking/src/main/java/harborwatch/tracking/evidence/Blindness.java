@@ -37,6 +37,12 @@ public final class Blindness {
                 && (track.hasIdentity() || unseenMs >= UNSEEN_GAPS * track.usualGapMs);
     }
 
+    /** True if a nameless track's next plot may have begun another, so that its object has never gone unseen. */
+    public static boolean wasWatchedOnBy(Track silent, Track heir) {
+        long gapMs = heir.birthMs - silent.timeMs;
+        return !silent.hasIdentity() && gapMs > 0 && gapMs < Math.min(silent.overdueMs(), STALE_MS);
+    }
+
     /** True if a plot ends so long a silence of a ship's track that, unless it lies on its course, it may be a neighbour's. */
     public static boolean isLongUnseen(Track track, Report report) {
         return report.timeMs - track.timeMs > Math.max((double) DOUBTFUL_MS, 2 * track.usualGapMs)

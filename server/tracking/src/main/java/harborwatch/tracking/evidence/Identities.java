@@ -307,7 +307,9 @@ public final class Identities {
 
     /** True if identity does not forbid that a track has carried on from one that fell silent. */
     public static boolean mayCarryOn(Track track, Track silent) {
-        if ((track.hasIdentity() && silent.hasIdentity()) || !Blindness.holds(silent, track.timeMs)) {
+        if ((track.hasIdentity() && silent.hasIdentity())
+                || !Blindness.holds(silent, track.timeMs)
+                || Blindness.wasWatchedOnBy(silent, track)) {
             return !conflict(track, silent);
         }
         double reachM = Math.max(FIX_TOLERANCE_M, Blindness.reachM(silent, track.timeMs));

@@ -5,6 +5,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
@@ -306,6 +307,7 @@ final class Duplicates {
      */
     private boolean mayHaveSprungFrom(Track unproven, Track live) {
         return live.spanMs() < NEWCOMER_MS
+                || Blindness.wasWatchedOnBy(unproven, live)
                 || (unproven.hasIdentity() && live.hasIdentity())
                 || (unproven.spanMs() < NEWCOMER_MS && (unproven.hasIdentity() || Hull.isKnownLong(live)));
     }
