@@ -205,16 +205,17 @@ final class Twins {
         double bar = (isAlone ? TO_DOUBT_ALONE : TO_DOUBT) - (wasDoubted ? DOUBT_MARGIN : 0);
         if (hull.splits > 1
                 && one.explained() > NEARLY_ALL
-                && (ifOftenSplit > bar || (search.shown < TwinSearch.CLEAR_WATER && isOftenWhole(hull)))) {
+                && (ifOftenSplit > bar || (search.shown < TwinSearch.CLEAR_WATER && isOftenWhole(ship, hull)))) {
             return Verdict.DOUBTFUL;
         }
         return ifOftenSplit > -2 * DOUBT_MARGIN ? Verdict.OPEN : Verdict.LIKELY_TWO;
     }
 
     /** So it goes for two boats that are blurred, too, which the odds may favour if the hull turns or its plots are rough. */
-    private static boolean isOftenWhole(Account hull) {
-        return hull.turns >= TwinSearch.LEAST_SCANS
-                && hull.splits <= TwinSearch.OFTEN_SPLIT * hull.hits
+    private static boolean isOftenWhole(Track ship, Account hull) {
+        // Long hulls carry transponders, so for a named one a single plot of the middle will do.
+        return (ship.hasIdentity()
+                        || (hull.turns >= TwinSearch.LEAST_SCANS && hull.splits <= TwinSearch.OFTEN_SPLIT * hull.hits))
                 && hull.ends.lieAlong(hull.keel());
     }
 

@@ -275,13 +275,13 @@ class BrokenWorldsTest {
 
     @KnownBug("hull-split-in-most-scans")
     @ParameterizedTest
-    @ValueSource(longs = {903, 1903})
-    void aNamedHullThatStatesNoSizeAndIsMostlySplitIsLiveOnce(long seed) {
+    @ValueSource(longs = {903, 2_101_316})
+    void aHullThatLiesAtRestAndIsMostlySplitIsLiveOnce(long seed) {
         aHullThatFourScansInFiveSplitIsLiveOnce(seed);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {302, 430, 840})
+    @ValueSource(longs = {302, 430, 840, 1903})
     void aHullThatFourScansInFiveSplitIsLiveOnce(long seed) {
         assertThat(new WorldRun(Recipe.of(seed), Variant.PLAIN).judge().breaches())
                 .noneMatch(breach -> breach.symptom() == Symptom.TWICE);
