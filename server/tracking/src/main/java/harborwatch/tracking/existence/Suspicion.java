@@ -16,7 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * known to merge the two. A little suspicion only has it published as unconfirmed. With more, it must be proven anew.
  */
 public final class Suspicion {
-    static final double TO_DOUBT = 0.04;
+    static final double TO_DOUBT = 0.07;
 
     private static final double GAIN = 0.3;
     /** No one second hides a track. */
