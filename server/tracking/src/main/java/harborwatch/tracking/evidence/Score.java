@@ -10,6 +10,8 @@ public final class Score {
     public static final double TO_SHOW = 10;
     public static final double TO_HIDE = 3.5;
     public static final double TO_LEAVE_SCREEN = -4;
+    /** A nameless track that was never live is more often made of rain, or of its neighbours' plots. */
+    public static final double TO_LEAVE_UNPROVEN = 7;
     /** The least score of a track that its own transponder supports. */
     public static final double SUPPORTED_BY_FIXES = 6;
 

@@ -67,6 +67,7 @@ final class Distinctness {
     private static final int SHIP_MISSES = 2;
     private static final long PAST_MS = 45_000;
     private static final long UNFED_MS = 5_000;
+    private static final long LONG_UNSEEN_MS = 20_000;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -87,7 +88,8 @@ final class Distinctness {
         if (track.isMoored() || track.isBeacon()) {
             return false;
         }
-        boolean mayBeLeft = isUnfed(track) || tracks.holders.namesake(track) != null;
+        boolean mayBeLeft =
+                isUnfed(track) || isLongUnseen(track, clock.nowMs()) || tracks.holders.namesake(track) != null;
         if (track.isUnconfirmed && mayBeLeft && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS) {
             // Only a report lifts the doubt, however far the two drift apart.
             doubt(track);
@@ -325,6 +327,9 @@ final class Distinctness {
 
     /** True if scans miss a track, and another has since begun where its object can have gone. */
     private boolean isLeftBehind(Track lost, Track heir) {
+        if (wasNotFoundAgain(lost, heir)) {
+            return true;
+        }
         if (!isUnfed(lost) || heir.birthMs < lost.timeMs - lost.overdueMs() || heir.timeMs <= lost.timeMs) {
             return false;
         }
@@ -338,6 +343,15 @@ final class Distinctness {
         return (lost.isFlight() || hasSailed)
                 && pair.gap.length() < reachM
                 && isSeldom(scansOf(lost, heir, Tuning.LEAST_SCANS), TOGETHER_SHARE, 0);
+    }
+
+    /** A boat can leave its berth while scans are lost. They are slow to count as misses again, but they do see its neighbour. */
+    private boolean wasNotFoundAgain(Track lost, Track found) {
+        return isLongUnseen(lost, found.timeMs) && found.sight.count >= Tuning.LEAST_SCANS;
+    }
+
+    private boolean isLongUnseen(Track track, long timeMs) {
+        return timeMs - track.timeMs > LONG_UNSEEN_MS && !track.hasIdentity() && !isPastKnown();
     }
 
     private boolean isUnfed(Track track) {

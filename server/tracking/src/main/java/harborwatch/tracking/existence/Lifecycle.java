@@ -57,6 +57,7 @@ public final class Lifecycle {
     private static final double LOST_SHIP_M = 80;
     private static final double LOST_FLIGHT_M = 120;
     private static final double MIXING_SPREADS = 3;
+    private static final int PLOTS_TO_BE_FOUND = 6;
     private static final int MISSES_TO_HIDE = 4;
     private static final int MISSES_TO_LEAVE_SCREEN = 8;
     private static final long QUIET_TO_HIDE_MS = 5_000;
@@ -382,6 +383,7 @@ public final class Lifecycle {
                     || Namesakes.doubt(track, tracks, clock.awakeMs())
                     || wasLostInAnOutage(track)
                     || mayBeMixedUp(track)
+                    || mayHaveFoundAnother(track)
                     || isTooCoarseToTell(track)
                     || duplicates.fellSilentWithBeacon(track);
         } else {
@@ -472,6 +474,17 @@ public final class Lifecycle {
                         > track.nearestM;
     }
 
+    /** What a ship's track first finds after refused scans may be clutter or a neighbour, while its own ship gets a new track. */
+    private boolean mayHaveFoundAnother(Track track) {
+        boolean isJustFound = track.sight.count < Math.min(PLOTS_TO_BE_FOUND, track.hits)
+                || (track.sight.gapMs > Blindness.DOUBTFUL_MS && track.missesInARow > 0);
+        return ((isJustFound && track.speedMps() > Motion.ANCHORED_MPS) || track.leap != null)
+                && clock.wasLatelyOverloaded()
+                && !track.isFlying()
+                && !Identities.isFresh(track, clock.nowMs())
+                && !Identities.hadAFixLast(track);
+    }
+
     private boolean isVague(Track track) {
         return tracks.filters.predict(track, clock.nowMs(), belief).spreadM()
                 > (track.isFlying() ? LOST_FLIGHT_M : LOST_SHIP_M);
@@ -483,7 +496,10 @@ public final class Lifecycle {
             long longestQuietMs = track.wasEverLive ? longestShownQuietMs(track) : track.overdueMs() + QUIET_TO_HIDE_MS;
             return quietMs <= longestQuietMs
                     && !track.isLoneFix()
-                    && track.score > Score.TO_LEAVE_SCREEN
+                    && track.score
+                            > (track.wasEverLive || track.hasIdentity()
+                                    ? Score.TO_LEAVE_SCREEN
+                                    : Score.TO_LEAVE_UNPROVEN)
                     && track.missesInARow < MISSES_TO_LEAVE_SCREEN;
         }
         return !track.wasEverLive

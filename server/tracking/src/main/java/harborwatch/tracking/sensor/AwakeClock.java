@@ -95,6 +95,10 @@ public final class AwakeClock {
         return wereScansMissingWithin(RECOVERY_MS);
     }
 
+    public boolean wasLatelyOverloaded() {
+        return overloadedAwakeMs > awakeMs - RECOVERY_MS;
+    }
+
     public boolean wereScansMissingWithin(long lastMs) {
         long sinceAwakeMs = awakeMs - lastMs;
         return overloadedAwakeMs > sinceAwakeMs || downtimeSince(sinceAwakeMs) > LONGEST_TICK_MS;

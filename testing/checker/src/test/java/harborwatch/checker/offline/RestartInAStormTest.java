@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.checker.score.PictureScorer;
 import harborwatch.checker.score.Score;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
-import harborwatch.testing.KnownBug;
 import harborwatch.tracking.existence.DoubleOdds;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,13 +25,11 @@ class RestartInAStormTest {
     private static final long WAVE_MS = 20_000;
     private static final long END_MS = 120_000;
 
-    @KnownBug("upgrade-in-a-storm-doubles-objects")
     @Test
     void noObjectIsLiveTwiceForLong() {
         assertNoLongDoubles(12);
     }
 
-    @KnownBug("untraced-doubles-under-faults")
     @Test
     void norIsOneBesideATrackThatGoesUnfed() {
         assertNoLongDoubles(8);
@@ -39,6 +38,35 @@ class RestartInAStormTest {
     @Test
     void aShipsTrackThatHasPassedToADroneIsNotLiveBesideIt() {
         assertThat(play(16, false).spells()).noneMatch(spell -> spell.kind() == Kind.DRONE && spell.seconds() > 10);
+    }
+
+    /** An overloaded worker refuses all the plots of some water, here for 36 s. Boats leave their berths meanwhile. */
+    @Test
+    void whenClosedWaterReopensNoDoubleComesNearTheLimit() {
+        Scenario coast = Scenarios.named("tessaly", 7_000).withSeed(2);
+        var simulation = new Simulation(coast, START_MS);
+        var scorer = new PictureScorer(coast, START_MS);
+        var trackers = new TrackerGroup(new Partitioning(4, 12), DoubleOdds.FITTED);
+        for (long ms = STEP_MS; ms <= 75_000; ms += STEP_MS) {
+            long nowMs = START_MS + ms;
+            boolean isClosed = ms >= 20_000 && ms < 56_000;
+            if (ms >= 20_000 && ms < 66_000) {
+                trackers.noteOverload();
+            }
+            simulation.advanceTo(
+                    nowMs,
+                    packet -> {
+                        scorer.sent(packet);
+                        IntStream.range(0, packet.rows().size())
+                                .filter(row -> OfflineRun.isAdmitted(packet, row))
+                                .filter(row -> !isClosed || packet.rows().identity[row] != Identity.NONE)
+                                .forEach(row -> trackers.route(packet.rows(), row));
+                    },
+                    scorer::sample);
+            trackers.step(nowMs, step -> scorer.published(step.changes(), step.lineage(), nowMs));
+        }
+
+        assertThat(scorer.score().spells()).noneMatch(spell -> spell.startMs() >= 56_000 && spell.seconds() >= 7);
     }
 
     /** Few storms show it, and the first that does ends the test. */
