@@ -77,11 +77,15 @@ public final class Foresight {
         }
     }
 
-    /** True if a scan has just missed a flight, or its course is still a first guess. */
+    /** True if a scan has just missed a flight, it is in doubt already, or its course is still a first guess. */
     private static boolean mayBeLost(Track track, Report plot) {
         long unseenMs = plot.timeMs - track.timeMs;
-        return unseenMs
-                > (track.hits < YOUNG_HITS ? SLOW_SCAN_MS : Math.max(UNTRIED_MS, 1.5 * plot.sensor.rhythm.periodMs()));
+        boolean isStillInDoubt = track.isLive() && track.isUnconfirmed && track.unbrokenScans < UNBROKEN_SCANS;
+        return isStillInDoubt
+                || unseenMs
+                        > (track.hits < YOUNG_HITS
+                                ? SLOW_SCAN_MS
+                                : Math.max(UNTRIED_MS, 1.5 * plot.sensor.rhythm.periodMs()));
     }
 
     /** What a row keeps of this, in a byte that is zero for an untried track. */
