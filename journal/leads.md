@@ -19,6 +19,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - The Java client cannot shelve, and does not pass on `last_known`. It names the missing shards.
 - A repeated post can issue two tokens. Nobody has received the first one's secret, and `token list` shows it.
 - A mistyped `admin_token_sha256` on the second node retires the right one. That cannot be told from a second replacement, and the same steps with a fresh token recover.
+- While one shard's disks are full, every node's `/readyz` gives 503. The manual has load balancers use all nodes when none is ready, for the sake of distress.
 - A read error in a compaction, and a backup that waits on a frozen node, look fixed by other changes. Neither was run.
 
 ## Seen, but not yet traced
@@ -34,17 +35,15 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 - A checkpoint that fails to install ends the node with 70. It copies again after the restart.
 - `add` copies settings and addresses from the folder's files, which may be older than the nodes' own.
-- While one shard's disks are full, every node's `/readyz` gives 503, so a load balancer may turn away distress that another shard could save.
 - After all nodes boot from old disks with clocks that are behind, a newer disk can still outrank them.
 - A returning node's old list of keys or removals could stop a rightful node.
 - A reader that takes under about 4 KB a second may be cut off as if it took nothing.
 
 ## From the tests of 0.13.0's fixes
 
-- Editing a hold of distress stops it from following the casualty, and holds do not follow a casualty's earlier id. `GET /v1/alerts` with `from` and `to` leaves no deed.
+- `GET /v1/alerts` with `from` and `to` leaves no deed.
 - Radar tracks abreast in a bend raised `collision` in 3 pairs of 3 in one run, and in none of 5 in another. With 40 m of error, a real collision in a turn was called in only 1 pair of 3.
 - A named hull that gives two echoes and then loses one may stay live twice.
-- An `identify`, a note or a zone that lies in a paused node may undo a later one.
 - In recorded runs with faults, two trails had gaps, playback differed five times, and a small sender was refused 24 times. `cot` once fell silent.
 - Two of six later namesakes never got a call that was made in a mixed cluster.
 - A beacon and a camera's nameless `man_overboard` at one spot give two tracks and two alerts.
