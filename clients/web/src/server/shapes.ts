@@ -115,6 +115,8 @@ export interface Alert {
 export interface Sector {
   name: string;
   corners: LonLat[];
+  /** A node of 0.12.0 gives none. */
+  etag?: string;
   /** With the id of the holder's token. */
   held?: Mark & { token: string };
 }

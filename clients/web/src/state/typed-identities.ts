@@ -4,7 +4,8 @@ const FREE_TEXT = /(?:uas|cot) *:[^,;\t\n]*?(?= +(?:(?:mmsi|imo|icao|\d{9}|\d{7}
 const WORD = /(?:(?:mmsi|imo|icao)[\s:]*)?[^\s,;]+/;
 const ANY = new RegExp(`${QUOTED.source}|${FREE_TEXT.source}|${WORD.source}`, 'gi');
 const VALID = /^(mmsi:\d{9}|imo:\d{7}|icao:~?[\da-f]{6}|(?!mmsi|imo|icao)[^:"]+:.+)$/;
-const MISSPELT_MMSI = /^(?!mmsi:|uas:|cot:)\w+:\d{9}$/i;
+/** No feed gives another kind, so one that is not in quotes is taken for a slip. */
+const USUAL = /^(mmsi|imo|icao|uas|cot):/;
 
 const unquoted = (typed: string) => /^"(.*)"$/.exec(typed)?.[1]?.replaceAll('""', '"') ?? typed;
 
@@ -14,9 +15,9 @@ function inForm(typed: string): string {
     .replace(/^(uas|cot)\s*:\s*/i, (_, kind: string) => `${kind.toLowerCase()}:`)
     .replace(/^\d{9}$/, 'mmsi:$&')
     .replace(/^\d{7}$/, 'imo:$&');
-  if (VALID.test(identity) && !MISSPELT_MMSI.test(typed)) return identity;
+  if (VALID.test(identity) && (USUAL.test(identity) || typed.startsWith('"'))) return identity;
   throw new Error(
-    `Not saved: "${typed}" is not an MMSI (nine digits), an IMO number (seven), or an identity such as icao:4ca123 or uas:SERIAL. Put an unusual identity in double quotes.`,
+    `Not saved: "${typed}" is not an MMSI (nine digits), an IMO number (seven), or an identity such as icao:4ca123 or uas:SERIAL. If your sensors report it in just this form, put it in double quotes.`,
   );
 }
 
@@ -34,5 +35,5 @@ export const identitiesIn = (text: string) => [
 /** A text that is read as these again. */
 export const asTyped = (identities: string[]) =>
   identities
-    .map((each) => (/[\s,;"]/.test(each) || MISSPELT_MMSI.test(each) ? `"${each.replaceAll('"', '""')}"` : each))
+    .map((each) => (/[\s,;"]/.test(each) || !USUAL.test(each) ? `"${each.replaceAll('"', '""')}"` : each))
     .join(', ');

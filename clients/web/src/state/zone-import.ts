@@ -1,10 +1,12 @@
 /** Reads zones from GeoJSON as mapping programs save it. */
 import type { Geometry } from 'geojson';
 import { countOf } from '../geo/units';
-import { askAny, IF_NEW, tellAny } from './ask';
+import { hasStatus } from '../server/request';
+import { askForCopy, IF_NEW, tellAny } from './ask';
 import { newZoneId } from './zones';
 
 const MOST_NAMED = 5;
+const SETTING = /^(rules|radius_m|min_alt_m|max_alt_m|schedule)$/;
 
 interface Feature {
   id?: unknown;
@@ -12,9 +14,9 @@ interface Feature {
   properties?: Record<string, unknown> | null;
 }
 
-async function featuresIn(file: Blob): Promise<(Feature | null)[]> {
+async function contentOf(file: Blob): Promise<{ given: (Feature | null)[]; crs: unknown }> {
   const bytes = await file.arrayBuffer();
-  let content: (Feature & { features?: unknown }) | null;
+  let content: (Feature & { features?: unknown; crs?: unknown }) | null;
   try {
     content = JSON.parse(new TextDecoder('utf-8', { fatal: true }).decode(bytes)) as typeof content;
   } catch (cause) {
@@ -25,7 +27,7 @@ async function featuresIn(file: Blob): Promise<(Feature | null)[]> {
   const features = content?.features ?? [content];
   if (!Array.isArray(features) || features.length === 0)
     throw new Error('Nothing was imported: the file has no features.');
-  return features as (Feature | null)[];
+  return { given: features as (Feature | null)[], crs: content?.crs };
 }
 
 function nameOf({ properties }: Feature): string | undefined {
@@ -34,6 +36,16 @@ function nameOf({ properties }: Feature): string | undefined {
     .filter((value) => typeof value === 'string' || typeof value === 'number')
     .map(String)
     .find(Boolean);
+}
+
+/** What has passed through a shapefile has its properties' names in capitals. */
+function propertiesOf({ properties }: Feature): Record<string, unknown> {
+  const inForm = Object.entries(properties ?? {}).map(([key, value]): [string, unknown] => {
+    const plain = key.trim().toLowerCase();
+    return [SETTING.test(plain) && (properties?.[plain] ?? null) === null ? plain : key, value];
+  });
+  // Of two with one name, an empty one gives way.
+  return Object.fromEntries([...inForm, ...inForm.filter(([, value]) => value !== null)]);
 }
 
 function shapeOf({ geometry }: Feature, title: string): Geometry {
@@ -52,7 +64,7 @@ function zoneOf(given: Feature | null, index: number) {
   const name = nameOf(feature);
   const title = `feature ${index + 1}${name ? ` (${name})` : ''}`;
   const id = typeof feature.id === 'string' ? feature.id : newZoneId(name ?? '');
-  const zone = { ...feature, id, geometry: shapeOf(feature, title), properties: { ...feature.properties, name } };
+  const zone = { ...feature, id, geometry: shapeOf(feature, title), properties: { ...propertiesOf(feature), name } };
   return { zone, title: id === feature.id ? id : title };
 }
 
@@ -66,10 +78,12 @@ const marksOf = (zone: Feature) => [nameOf(zone) ?? [], JSON.stringify(zone.geom
 
 /** Takes a Feature or a FeatureCollection, whole or not at all. It asks before it replaces or doubles a zone. */
 export async function importZones(file: Blob, agrees: (question: string) => boolean): Promise<void> {
-  const read = (await featuresIn(file)).map(zoneOf);
+  const { given, crs } = await contentOf(file);
+  const read = given.map(zoneOf);
   const features = read.map(({ zone }) => zone);
   const [ids, marks] = [new Set<unknown>(features.map(({ id }) => id)), new Set(features.flatMap(marksOf))];
-  const { features: saved } = await askAny<{ features: Feature[] }>('/v1/zones');
+  const { copy, ifUnchanged } = await askForCopy<{ features: Feature[] }>('/v1/zones');
+  const saved = copy.features;
   const replaced = saved.filter(({ id }) => ids.has(id));
   const doubled = saved.filter((zone) => !ids.has(zone.id) && marksOf(zone).some((mark) => marks.has(mark)));
   const warnings = [
@@ -78,8 +92,18 @@ export async function importZones(file: Blob, agrees: (question: string) => bool
   ];
   if (warnings.length > 0 && !agrees([...warnings, 'Import it?'].join('\n'))) throw new Error('Nothing was imported.');
   try {
-    await tellAny('POST', '/v1/zones', { type: 'FeatureCollection', features }, replaced.length > 0 ? {} : IF_NEW);
+    await tellAny(
+      'POST',
+      '/v1/zones',
+      { type: 'FeatureCollection', crs, features },
+      replaced.length > 0 ? ifUnchanged : IF_NEW,
+    );
   } catch (error) {
+    if (hasStatus(error, 412))
+      throw new Error(
+        'Nothing was imported: zones or watch lists have been changed meanwhile. Choose the file again.',
+        { cause: error },
+      );
     // A node blames a feature by its id, which the file may not have.
     if (error instanceof Error)
       for (const { zone, title } of read) error.message = error.message.replace(zone.id, () => title);

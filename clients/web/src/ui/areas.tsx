@@ -3,9 +3,10 @@ import { signal } from '@preact/signals';
 import { sectorsOf } from '../alerts/routing';
 import { lonNear, type LonLat } from '../geo/mercator';
 import { clockText, countOf } from '../geo/units';
+import { hasStatus } from '../server/request';
 import type { Sector } from '../server/shapes';
 import { alerts } from '../state/alerts';
-import { tellAny } from '../state/ask';
+import { IF_NEW, tellAny } from '../state/ask';
 import { caller } from '../state/remote';
 import { sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
@@ -27,6 +28,13 @@ onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false,
 
 const pathOf = (sector: string) => `/v1/sectors/${encodeURIComponent(sector)}`;
 
+/** `seen` is the sector as the supervisor knows it, if at all. */
+const writeSector = (method: string, name: string, seen?: Sector, posted?: object) =>
+  tellAny(method, pathOf(name), posted, seen ? { 'If-Match': seen.etag ?? '""' } : IF_NEW).catch((error: unknown) => {
+    if (!hasStatus(error, 412)) throw error;
+    throw new Error(`Not saved: ${name} has been changed meanwhile. Look at it, and try again.`);
+  });
+
 function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<void>) => void }) {
   const { name, held } = sector;
   const isOwn = held !== undefined && held.token === caller.value.reply?.id;
@@ -43,7 +51,7 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
         {isOwn ? 'Leave' : held ? 'Relieve' : 'Take'}
       </button>
       {supervises.value && (
-        <button onClick={() => confirm(`Delete ${name}?`) && edit(tellAny('DELETE', pathOf(name)))}>Delete</button>
+        <button onClick={() => confirm(`Delete ${name}?`) && edit(writeSector('DELETE', name, sector))}>Delete</button>
       )}
     </li>
   );
@@ -121,8 +129,8 @@ export function SketchBar({ drawn }: { drawn: LonLat[] }) {
   );
   const asSector = () => {
     const name = prompt('Name of the sector')?.trim();
-    if (name && (sectors.peek().every((each) => each.name !== name) || confirm(`Give ${name} this shape?`)))
-      edit(tellAny('POST', pathOf(name), { corners }), end);
+    const seen = sectors.peek().find((each) => each.name === name);
+    if (name && (!seen || confirm(`Give ${name} this shape?`))) edit(writeSector('POST', name, seen, { corners }), end);
   };
   return (
     <div class="hint">

@@ -35,12 +35,26 @@ export function SteadyList(props: { class?: string; label: string; children: Com
       if (former && former.row !== row) cameAtMs.current.set(row, performance.now());
     }
   });
+  const unanswered = useRef(false);
+  // A browser gives no click to a button that has moved or gone between the press and the release.
+  const watchPress = (press: MouseEvent) => {
+    const box = (press.target as Element).closest('button:enabled')?.getBoundingClientRect();
+    if (!box || press.button !== 0) return;
+    unanswered.current = true;
+    const onRelease = ({ clientX: x, clientY: y, timeStamp }: MouseEvent) => {
+      const meansIt = x >= box.left && x <= box.right && y >= box.top && y <= box.bottom;
+      // The click comes just after the release.
+      if (meansIt) setTimeout(() => unanswered.current && (refusedAtMs.value = timeStamp));
+    };
+    addEventListener('mouseup', onRelease, { capture: true, once: true });
+  };
   const vet = (event: MouseEvent) => {
     const { detail: clicks, timeStamp } = event;
     const button = (event.target as Element).closest('button');
     const row = button?.closest('li');
     // A key presses the button that has the focus, wherever that has moved.
     if (clicks === 0 || !button || !row) return;
+    unanswered.current = false;
     const settles = button.matches('[data-settles]');
     const readAtMs = Math.max(settled.current.atMs + DOUBLE_MS, (cameAtMs.current.get(row) ?? -Infinity) + UNREAD_MS);
     if (clicks > 1 || (settles && timeStamp < readAtMs)) {
@@ -50,7 +64,14 @@ export function SteadyList(props: { class?: string; label: string; children: Com
   };
   return (
     <>
-      <ul ref={list} class={props.class} aria-label={props.label} onClickCapture={vet} onScroll={measure}>
+      <ul
+        ref={list}
+        class={props.class}
+        aria-label={props.label}
+        onMouseDown={watchPress}
+        onClickCapture={vet}
+        onScroll={measure}
+      >
         {props.children}
       </ul>
       {refusedAtMs.value > 0 && (

@@ -1,6 +1,7 @@
 /** What supervisors save in zones and watch lists is saved, works, and undoes nobody's change. */
 import type { Page } from 'playwright-core';
 import { expect, test } from 'vitest';
+import type { Sector } from '../../src/server/shapes';
 import type { WatchList } from '../../src/state/watch-lists';
 import type { Zone } from '../../src/state/zones';
 import { wordsOf } from '../rig/alerts';
@@ -200,6 +201,9 @@ test("a drone's serial swallows nothing after it, and a doubtful identity is ref
     'uas:AAA, BBB': 'BBB',
     'uas:AAA\nCCC': 'CCC',
     'mmis:240000557': 'mmis',
+    'Callsign:SVAB2': 'Callsign',
+    'hex:4CA123': 'hex',
+    'IM0:9074729': 'IM0',
   })) {
     await add(page, pasted);
     await soon(problemOf(page)).toContain(`Not saved: "${blamed}`);
@@ -225,4 +229,70 @@ test('thousands of zones with neither ids nor names are imported', async () => {
   );
   await soon(textOf(page, 'dialog')).toMatch(/Saved\.|unlike the others/);
   expect(await problemOf(page)()).toBe('');
+});
+
+test('a file in another datum is refused, and settings in capitals count', async () => {
+  const page = await openAreas(17);
+  const uploadIn = (name: string) =>
+    page.getByLabel('Import GeoJSON').setInputFiles({
+      name: 'zones.geojson',
+      mimeType: 'application/geo+json',
+      buffer: Buffer.from(
+        JSON.stringify({
+          type: 'FeatureCollection',
+          crs: { type: 'name', properties: { name } },
+          features: [circle('range', 17, 20, { RULES: [{ on: 'enter' }], Max_Alt_M: 120 })],
+        }),
+      ),
+    });
+  await uploadIn('urn:ogc:def:crs:EPSG::4121');
+  await soon(textOf(page, 'dialog')).toMatch(/Saved\.|4121/);
+  expect.soft(await problemOf(page)()).toMatch(/WGS 84.*4121/);
+  expect.soft(await desk.cluster.send('GET', '/v1/zones/range')).toBe(404);
+  await uploadIn('urn:ogc:def:crs:OGC:1.3:CRS84');
+  await soon(() => desk.cluster.send('GET', '/v1/zones/range')).toBe(200);
+  expect(await propertiesOf('range')()).toMatchObject({ rules: [{ on: 'enter' }], max_alt_m: 120 });
+});
+
+/** Lets a colleague get in just before the page's next write. */
+const beforeWriteTo = (page: Page, pattern: RegExp, change: () => Promise<unknown>) =>
+  page.route(pattern, async (route) => {
+    if (route.request().method() !== 'GET') await change();
+    await route.continue();
+  });
+
+test('an import does not replace a zone that has changed since it asked', async () => {
+  await saveZones(desk.cluster, circle('reef', 18, 20, { name: 'Reef' }));
+  const page = await openAreas(18);
+  page.on('dialog', (dialog) => void dialog.accept());
+  await beforeWriteTo(page, /v1\/zones/, () => saveZones(desk.cluster, circle('reef', 18, 20, { name: 'Theirs' })));
+  await upload(page, [circle('reef', 18, 20, { name: 'Mine' })]);
+  await soon(problemOf(page)).toContain('changed meanwhile');
+  expect(await propertiesOf('reef')()).toMatchObject({ name: 'Theirs' });
+});
+
+test("a sector's new shape does not undo a colleague's", async () => {
+  const page = await openAreas(19);
+  page.on('dialog', (dialog) => void dialog.accept('West'));
+  const drawAt = (lon: number) => desk.cluster.save('/v1/sectors/West', `{"corners":[[${lon},19],[21,19],[20,20]]}`);
+  const firstLon = async () =>
+    (await desk.cluster.read<{ sectors: Sector[] }>('/v1/sectors')).sectors[0]?.corners[0]?.[0];
+  await drawAt(18);
+  await soon(textOf(page, '.areas')).toContain('West');
+  await click(page, 'Draw one');
+  for (const [x, y] of [
+    [300, 300],
+    [400, 300],
+    [350, 400],
+  ] as const)
+    await page.locator('.map').click({ position: { x, y } });
+  await beforeWriteTo(page, /v1\/sectors\/West/, () => drawAt(17));
+  await click(page, 'Sector');
+  await soon(textOf(page, '.hint .problem')).toContain('has been changed');
+  expect(await firstLon()).toBe(17);
+
+  await page.unrouteAll();
+  await page.waitForResponse('**/v1/sectors').then((reply) => reply.finished());
+  await click(page, 'Sector');
+  await soon(firstLon).toBeGreaterThan(19);
 });

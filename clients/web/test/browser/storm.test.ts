@@ -107,6 +107,22 @@ test('a click counts while other rows move, and one on a row that has just come 
   await soon(textOf(colleague, '.unheeded')).toContain('click did nothing');
 });
 
+test('a press whose row moves away before the release says that it did nothing', async () => {
+  await beacon(970000711);
+  const page = await open();
+  await soon(raisedOf(page, 970000711)).toEqual([true]);
+  await beacon(970000712);
+  await rowOf(page, 970000712).getByRole('button', { name: 'Acknowledge' }).hover();
+  await page.mouse.down();
+  const { alerts } = await desk.cluster.read<AlertList>('/v1/alerts');
+  const { alert, version } = alerts.find(({ identity }) => identity === 'mmsi:970000711') ?? {};
+  await desk.cluster.save(`/v1/alerts/${alert}`, JSON.stringify({ action: 'acknowledge', version }));
+  await soon(() => page.locator('.alarms li').first().innerText()).toContain('970000712');
+  await page.mouse.up();
+  await soon(textOf(page, '.unheeded')).toContain('click did nothing');
+  await acknowledge(page, 970000712);
+});
+
 test('playback lists distress among many alerts, says that it left some out, and loads them anew', async () => {
   const second = Math.floor(Date.now() / 1000) * 1000;
   const page = await desk.open(`page=playback&at=39,23,12&period=${second - 600_000},${second + 600_000}`);

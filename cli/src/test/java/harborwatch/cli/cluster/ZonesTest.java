@@ -13,12 +13,14 @@ import harborwatch.model.Observations;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
 
 /** A zone and a watch list on three real nodes, through a kill, and then in a backup. */
 @Timeout(300)
@@ -55,6 +57,36 @@ final class ZonesTest {
             }
         } finally {
             second.delete();
+        }
+    }
+
+    @Test
+    void zonesThatCompressWellAreBoundedAllTheSameAndAreListedWhole(@TempDir Path work) throws Exception {
+        byte[] zone = bytes(ZONE.replace("red", "r".repeat(8_000_000)));
+        ClusterFolder folder = create(work, 1);
+        try (var cluster = new LocalCluster(folder, _ -> {})) {
+            cluster.startAll();
+            cluster.awaitReady();
+            try (HarborClient client = cluster.connect()) {
+                for (int n = 0; n < 33; n++) {
+                    client.put("/v1/zones/z" + n, zone);
+                }
+                assertThatThrownBy(() -> client.put("/v1/zones/more", zone))
+                        .hasMessageContainingAll("409", "bytes of JSON");
+
+                record Zone(String id) {}
+                record Zones(List<Zone> features) {}
+                assertThat(Replies.JSON
+                                .readerFor(Zones.class)
+                                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                                .<Zones>readValue(client.open("/v1/zones", Duration.ofMinutes(1)))
+                                .features())
+                        .extracting(Zone::id)
+                        .hasSize(33)
+                        .doesNotHaveDuplicates();
+            }
+        } finally {
+            folder.delete();
         }
     }
 

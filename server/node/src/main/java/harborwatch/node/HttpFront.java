@@ -275,7 +275,7 @@ final class HttpFront implements AutoCloseable {
         var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {
-            var _ = webhooks.send(lowerNodesUp() == 0);
+            var _ = webhooks.send(lowerNodesUp());
         });
         vertx.setPeriodic(SessionReview.EVERY_MS, _ -> {
             long rank = lowerNodesUp();

@@ -6,6 +6,7 @@ import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
@@ -37,7 +38,10 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
     private record Holder(String token, String by, long time) {}
 
     private record Sector(
-            String name, JsonNode corners, @Nullable Holder held) {}
+            String name,
+            JsonNode corners,
+            String etag,
+            @Nullable Holder held) {}
 
     @Override
     public void addTo(Routes routes) {
@@ -52,7 +56,10 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
         List<Sector> all = new TreeMap<>(registry.table(TABLE))
                 .entrySet().stream()
                         .map(row -> new Sector(
-                                row.getKey(), Replies.JSON.readTree(row.getValue()), holders.get(row.getKey())))
+                                row.getKey(),
+                                Replies.JSON.readTree(row.getValue()),
+                                Precondition.tagOf(row.getValue(), String::strip),
+                                holders.get(row.getKey())))
                         .toList();
         Replies.json(request, Map.of("sectors", all));
     }
@@ -71,7 +78,9 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
     }
 
     private void draw(RoutingContext request) {
-        JsonNode corners = Params.order(request, "corners").path("corners");
+        JsonNode body = Params.jsonBody(request);
+        Params.refuseOtherKeys(body, "corners");
+        JsonNode corners = body.path("corners");
         if (!corners.isArray()
                 || corners.size() < 3
                 || corners.size() > MOST_CORNERS
@@ -82,7 +91,13 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
         if (registry.table(TABLE).size() >= MOST && !registry.table(TABLE).containsKey(name)) {
             throw new ApiException(409, "there are " + MOST + " sectors already");
         }
-        listAfter(request, "drawn", registry.update(TABLE, Map.of(name, rowOf(corners)), Set.of()));
+        listAfter(request, "drawn", write(request, Map.of(name, rowOf(corners)), Set.of()));
+    }
+
+    private CompletableFuture<Void> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
+        Precondition condition = Precondition.of(request, String::strip);
+        return (condition.isGiven() ? registry.sync() : CompletableFuture.allOf())
+                .thenCompose(_ -> condition.update(registry, TABLE, puts, removals));
     }
 
     /** Each row is unlike the last, so that a backup sees that a sector was drawn again. Every release passes over white space. */
@@ -96,7 +111,7 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
         listAfter(
                 request,
                 "deleted",
-                registry.update(TABLE, Map.of(), name).thenCompose(_ -> registry.update(HOLDERS, Map.of(), name)));
+                write(request, Map.of(), name).thenCompose(_ -> registry.update(HOLDERS, Map.of(), name)));
     }
 
     private void hold(RoutingContext request) {

@@ -19,6 +19,11 @@ record Webhook(URI url, @Nullable String secret, long sinceMs) {
 
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** Its row in {@link #PROGRESS} that says how many nodes, from the lowest up, have failed at their last try. */
+    static String failuresKey(String name) {
+        return name + "/failing";
+    }
+
     static Webhook decode(String json) {
         return Replies.JSON.readValue(json, Webhook.class);
     }

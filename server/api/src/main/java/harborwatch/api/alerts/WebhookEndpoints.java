@@ -54,7 +54,10 @@ public record WebhookEndpoints(Registry registry, InstantSource clock) implement
         listAfter(
                 request,
                 registry.update(Webhook.TABLE, Map.of(), name)
-                        .thenCompose(_ -> registry.update(Webhook.PROGRESS, Map.of(), name)));
+                        .thenCompose(_ -> registry.update(
+                                Webhook.PROGRESS,
+                                Map.of(),
+                                Set.of(nameIn(request), Webhook.failuresKey(nameIn(request))))));
     }
 
     private void listAfter(RoutingContext request, CompletableFuture<Void> done) {

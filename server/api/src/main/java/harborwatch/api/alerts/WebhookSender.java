@@ -3,6 +3,7 @@ package harborwatch.api.alerts;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Registry;
@@ -70,6 +71,7 @@ public final class WebhookSender {
     private final Registry registry;
     private final AlertJson json;
     private final InstantSource clock;
+    private volatile long rank;
 
     public WebhookSender(AlertSource alerts, OldAlerts old, Registry registry, Names names, InstantSource clock) {
         this.alerts = alerts;
@@ -79,9 +81,14 @@ public final class WebhookSender {
         json = new AlertJson(names);
     }
 
-    /** One node should have the turn. Two would only repeat each other. It completes when all that is under way has ended. */
-    public synchronized CompletableFuture<Void> send(boolean hasTurn) {
-        Map<String, String> hooks = hasTurn ? registry.table(Webhook.TABLE) : Map.of();
+    /**
+     * A node sends while all lower ones fail, since the fault may be theirs. It completes when all that is under way has ended.
+     *
+     * @param lowerNodesUp this node's rank
+     */
+    public synchronized CompletableFuture<Void> send(long lowerNodesUp) {
+        rank = lowerNodesUp;
+        Map<String, String> hooks = Maps.filterKeys(registry.table(Webhook.TABLE), name -> failingNodes(name) >= rank);
         deliveries.entrySet().removeIf(each -> !each.getValue().setting.equals(hooks.get(each.getKey())));
         hooks.forEach((name, setting) -> deliveries.computeIfAbsent(name, _ -> new Delivery(name, setting)));
         return CompletableFuture.allOf(
@@ -91,6 +98,10 @@ public final class WebhookSender {
     /** A text that only mentions distress has that cause too. */
     private static boolean isDistress(Alert alert) {
         return alert.on() == Cause.DISTRESS && alert.priority() == Priority.EMERGENCY;
+    }
+
+    private long failingNodes(String name) {
+        return Long.parseLong(registry.table(Webhook.PROGRESS).getOrDefault(Webhook.failuresKey(name), "0"));
     }
 
     static long savedProgress(Registry registry, String name, Webhook hook) {
@@ -111,13 +122,16 @@ public final class WebhookSender {
                         : recall(sinceMs, (sinceMs + untilMs) / 2));
     }
 
+    /** {@code post} numbers the last post with the alert that was rejected. */
+    private record Rejected(Alert alert, long post) {}
+
     private final class Delivery {
         private final String name;
         private final String setting;
         private final Webhook hook;
         private final Map<Long, Alert> sent = new HashMap<>();
-        /** By alert, the number of the last post with it that was rejected. */
-        private final Map<Long, Long> rejected = new HashMap<>();
+        /** They are kept here, so that the others can go on without them. */
+        private final Map<Long, Rejected> rejected = new HashMap<>();
         /** When distress, and when anything else, was last rejected. */
         private final Map<Boolean, Long> rejectedMs = new HashMap<>();
 
@@ -126,6 +140,7 @@ public final class WebhookSender {
         private @Nullable CompletableFuture<Recalled> recalling;
 
         private long untilMs;
+        private long lastSavedMs;
         private long failedMs;
         private long rejections;
 
@@ -134,6 +149,7 @@ public final class WebhookSender {
             this.setting = setting;
             hook = Webhook.decode(setting);
             untilMs = savedProgress(registry, name, hook);
+            lastSavedMs = untilMs;
         }
 
         CompletableFuture<Void> goOn() {
@@ -144,12 +160,38 @@ public final class WebhookSender {
         }
 
         private void tryToCatchUp() {
+            long rejectionsBefore = rejections;
+            adoptSavedProgress();
             try {
                 while (postNext(clock.millis())) {}
             } catch (IOException | InterruptedException | CompletionException e) {
                 LOG.warn("webhook-failed name={} to={} reason=\"{}\"", name, hook, e.toString());
                 failedMs = clock.millis();
+                noteFailing(rejections == rejectionsBefore);
             }
+        }
+
+        /** Another node may have delivered what this one could not. */
+        private void adoptSavedProgress() {
+            long savedMs = savedProgress(registry, name, hook);
+            if (savedMs > lastSavedMs && savedMs > untilMs) {
+                untilMs = savedMs;
+                recalling = null;
+            }
+            lastSavedMs = savedMs;
+        }
+
+        private void noteFailing(boolean isFailing) {
+            long before = failingNodes(name);
+            long now = isFailing ? Math.max(before, rank + 1) : Math.min(before, rank);
+            if (now != before) {
+                save(Webhook.failuresKey(name), now);
+            }
+        }
+
+        private void save(String key, long value) {
+            var isStillSet = new Registry.Expected(Webhook.TABLE, name, setting);
+            var _ = registry.update(Webhook.PROGRESS, Map.of(key, Long.toString(value)), Set.of(), List.of(isStillSet));
         }
 
         /** Each post is chosen from what holds now, so distress waits behind no backlog. True if more is waiting. */
@@ -167,16 +209,25 @@ public final class WebhookSender {
             Recalled recalled =
                     recalling != null && recalling.state() == Future.State.SUCCESS ? recalling.join() : null;
             List<Alert> news = newsAmong(changed.alerts(), recalled == null ? List.of() : recalled.alerts);
-            if (!news.isEmpty()) {
-                List<Alert> next = nextAmong(news, nowMs);
-                if (next.isEmpty() || !post(next, old.lostIn(due))) {
-                    return !next.isEmpty();
+            List<Alert> next = nextAmong(news, nowMs);
+            // Other nodes may have the shard that this one lacks.
+            boolean isCutOff = !changed.missingShards().isEmpty() && nowMs - untilMs > OVERLAP_MS;
+            if (isCutOff) {
+                noteFailing(true);
+            }
+            if (!next.isEmpty()) {
+                if (!post(next, old.lostIn(due))) {
+                    return true;
                 }
+                noteFailing(isCutOff);
                 next.forEach(alert -> sent.put(alert.id(), alert));
                 next.forEach(alert -> rejected.remove(alert.id()));
                 if (news.size() > next.size()) {
                     return true;
                 }
+            }
+            if (rejected.size() > MOST_RECALLED) {
+                return false;
             }
             if (recalled != null) {
                 recalling = null;
@@ -203,9 +254,10 @@ public final class WebhookSender {
             for (boolean isDistress : List.of(true, false)) {
                 var byPost = new TreeMap<Long, List<Alert>>();
                 for (Alert alert : news) {
-                    Long post = rejected.get(alert.id());
-                    if (post != null && isDistress == isDistress(alert)) {
-                        byPost.computeIfAbsent(post, _ -> new ArrayList<>()).add(alert);
+                    Rejected before = rejected.get(alert.id());
+                    if (before != null && isDistress == isDistress(alert)) {
+                        byPost.computeIfAbsent(before.post, _ -> new ArrayList<>())
+                                .add(alert);
                     }
                 }
                 if (!byPost.isEmpty() && Math.abs(nowMs - rejectedMs.getOrDefault(isDistress, 0L)) >= RETRY_MS) {
@@ -230,15 +282,20 @@ public final class WebhookSender {
             kept.stream()
                     .filter(alert -> !alert.equals(sent.get(alert.id())))
                     .forEach(alert -> news.put(alert.id(), alert));
+            rejected.forEach((id, before) ->
+                    news.merge(id, before.alert, (found, own) -> found.version() >= own.version() ? found : own));
             return List.copyOf(news.values());
         }
 
         private void advanceTo(long timeMs) {
             untilMs = timeMs;
-            if (Math.abs(untilMs - savedProgress(registry, name, hook)) >= SAVE_EVERY_MS) {
-                var isStillSet = new Registry.Expected(Webhook.TABLE, name, setting);
-                var _ = registry.update(
-                        Webhook.PROGRESS, Map.of(name, Long.toString(untilMs)), Set.of(), List.of(isStillSet));
+            // The next sender must find the rejected ones again.
+            long deliveredMs = rejected.values().stream()
+                    .mapToLong(each -> each.alert.origin().timeMs())
+                    .reduce(untilMs, Math::min);
+            long savedMs = savedProgress(registry, name, hook);
+            if (deliveredMs - savedMs >= SAVE_EVERY_MS || savedMs - untilMs >= SAVE_EVERY_MS) {
+                save(name, deliveredMs);
             }
         }
 
@@ -255,7 +312,7 @@ public final class WebhookSender {
                 boolean isRetry = rejected.containsKey(some.getFirst().id());
                 rejections++;
                 for (Alert alert : some) {
-                    rejected.put(alert.id(), rejections);
+                    rejected.put(alert.id(), new Rejected(alert, rejections));
                     rejectedMs.put(isDistress(alert), clock.millis());
                 }
                 if (isRetry) {

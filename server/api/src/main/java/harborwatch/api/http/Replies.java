@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -77,23 +78,47 @@ public final class Replies {
         request.response()
                 .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
                 .putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
-        sendFrom(request, body, 0);
+        sendFrom(request, body, 0, request.response()::end);
+    }
+
+    /** For a read whose reply may not fit in memory. Each part is made when the client has taken the last. */
+    public static void inParts(RoutingContext request, String contentType, Iterator<byte[]> parts) {
+        after(request, IN_TURN, parts::next, part -> {
+            HttpServerResponse response = request.response();
+            if (!parts.hasNext() && !response.headWritten()) {
+                bytes(request, contentType, part);
+                return;
+            }
+            Routes.checkAgain(request);
+            Client client = Client.of(request);
+            if (response.headWritten()) {
+                client.hold(part, part.length);
+            } else {
+                client.reserve(part, part.length);
+                response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+            }
+            Consumer<Buffer> goOn = slice -> response.write(slice).onSuccess(_ -> {
+                client.release(part);
+                inParts(request, contentType, parts);
+            });
+            sendFrom(request, part, 0, parts.hasNext() ? goOn : response::end);
+        });
     }
 
     /** Each slice is copied, so the next waits until the client has taken it. */
-    private static void sendFrom(RoutingContext request, byte[] body, int from) {
+    private static void sendFrom(RoutingContext request, byte[] body, int from, Consumer<Buffer> sendLast) {
         int length = Math.min(SLICE_BYTES, body.length - from);
         Buffer slice = Buffer.buffer(length).appendBytes(body, from, length);
         int next = from + length;
         if (next == body.length) {
-            request.response().end(slice);
+            sendLast.accept(slice);
             return;
         }
         request.response().write(slice).onSuccess(_ -> {
             if (next % (SLICES_A_TURN * SLICE_BYTES) == 0) {
-                request.vertx().setTimer(1, _ -> sendFrom(request, body, next));
+                request.vertx().setTimer(1, _ -> sendFrom(request, body, next, sendLast));
             } else {
-                sendFrom(request, body, next);
+                sendFrom(request, body, next, sendLast);
             }
         });
     }

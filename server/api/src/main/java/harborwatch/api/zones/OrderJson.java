@@ -63,6 +63,8 @@ public final class OrderJson {
             }
         }
         Zone zone = storedZone(id, json, RuleKeys.of(id, json));
+        ShapeJson.checkDatum(new Fields(id, json));
+        ShapeJson.checkDatum(new Fields(id, json).object("geometry"));
         Figure.check(zone.shape().figures());
         return zone;
     }

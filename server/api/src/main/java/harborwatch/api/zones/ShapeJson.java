@@ -1,5 +1,6 @@
 package harborwatch.api.zones;
 
+import com.google.common.base.Ascii;
 import com.google.common.geometry.S2Point;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -8,10 +9,15 @@ import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Shape;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the shape of a GeoJSON Feature. */
 final class ShapeJson {
+    /** WGS 84, and the datums of Europe, America, Australia and New Zealand that lie within 2 m of it. */
+    private static final Pattern OUR_DATUM =
+            Pattern.compile("(?i).*(CRS:?84h?|EPSG([:/].*)?[:/](4326|4979|4258|4937|4269|4283|7844|4167))");
+
     private static final int MOST_VERTICES = 100_000;
     private static final int MOST_POLYGONS = 1_000;
     private static final int MOST_RADIUS_M = 2_000_000;
@@ -23,6 +29,19 @@ final class ShapeJson {
 
     private ShapeJson(Fields geometry) {
         this.geometry = geometry;
+    }
+
+    /** Mapping programs name any other datum in {@code crs}. Its degrees look right, and are hundreds of metres off. */
+    static void checkDatum(Fields object) {
+        JsonNode crs = object.json().path("crs");
+        String name = crs.at("/properties/name")
+                .stringValueOpt()
+                .or(crs::stringValueOpt)
+                .orElseGet(crs::toString);
+        if (object.has("crs")
+                && !OUR_DATUM.matcher(Ascii.truncate(name, 100, "")).matches()) {
+            throw object.wrong("crs", "WGS 84 (EPSG:4326), not %.100s; save the file in that".formatted(name));
+        }
     }
 
     static Shape read(Fields geometry, Fields properties) {

@@ -1,17 +1,11 @@
 package harborwatch.api.zones;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Bytes;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
@@ -21,7 +15,6 @@ import harborwatch.model.alert.AlertCommand;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -30,8 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +39,7 @@ public final class ZoneEndpoints implements Endpoints {
     private final Registry registry;
     private final Editions editions;
     private final AlertDesk desk;
+    private final Allowance allowance = new Allowance(Allowance.MOST);
 
     public ZoneEndpoints(Registry registry, Editions editions, AlertDesk desk) {
         this.registry = registry;
@@ -72,20 +64,7 @@ public final class ZoneEndpoints implements Endpoints {
 
     private void add(Routes routes, String path, String parameter, Shelf shelf, String opening) {
         String one = path + "/:" + parameter;
-        // All who ask for one state of the table share one reply, which can be very large.
-        LoadingCache<Map<String, String>, byte[]> lists = CacheBuilder.newBuilder()
-                .weakKeys()
-                .weakValues()
-                .build(CacheLoader.from(table -> listOf(table, shelf::has, MOST_ORDERS, opening)));
-        routes.get(path, Access.READ, request -> {
-            Bbox box = Params.bbox(request);
-            int limit = (int) Params.number(request, "limit", 1, MOST_ORDERS, MOST_ORDERS);
-            read(
-                    request,
-                    table -> box.equals(Bbox.WORLD) && limit >= table.size()
-                            ? lists.getUnchecked(table)
-                            : listOf(table, key -> shelf.has(key) && editions.mayMeet(key, box), limit, opening));
-        });
+        routes.getRegistered(path, Access.READ, request -> list(request, shelf, opening));
         routes.get(one, Access.READ, request -> get(request, shelf.keyOf(request.pathParam(parameter))));
         routes.put(one, Access.CORRECT, MOST_BODY_BYTES, request -> put(request, shelf, request.pathParam(parameter)));
         routes.delete(one, Access.CORRECT, request -> delete(request, shelf.keyOf(request.pathParam(parameter))));
@@ -103,34 +82,26 @@ public final class ZoneEndpoints implements Endpoints {
         Replies.when(request, registry.sync(), _ -> {
             String stored = Optional.ofNullable(registry.table(Tables.ORDERS).get(key))
                     .orElseThrow(() -> new ApiException(404, "there is no " + key));
-            request.response().putHeader(HttpHeaders.ETAG, Precondition.tagOf(stored));
+            request.response().putHeader(HttpHeaders.ETAG, Precondition.tagOf(stored, Shelf::unstamped));
             Replies.after(
                     request, Replies.IN_TURN, () -> Shelf.jsonOf(stored), json -> Replies.bytes(request, JSON, json));
         });
     }
 
-    private void read(RoutingContext request, Function<Map<String, String>, byte[]> reply) {
-        Replies.when(
+    private void list(RoutingContext request, Shelf shelf, String opening) {
+        record Found(Collection<String> values, String tag) {}
+        Bbox box = Params.bbox(request);
+        int limit = (int) Params.number(request, "limit", 1, MOST_ORDERS, MOST_ORDERS);
+        Map<String, String> table = registry.table(Tables.ORDERS);
+        Map<String, String> wanted = Maps.filterKeys(table, key -> shelf.has(key) && editions.mayMeet(key, box));
+        Replies.after(
                 request,
-                registry.sync(),
-                _ -> Replies.after(
-                        request,
-                        Replies.IN_TURN,
-                        () -> reply.apply(registry.table(Tables.ORDERS)),
-                        json -> Replies.bytes(request, JSON, json)));
-    }
-
-    private static byte[] listOf(Map<String, String> table, Predicate<String> isWanted, int limit, String opening) {
-        Collection<String> wanted = new TreeMap<>(Maps.filterKeys(table, isWanted::test)).values();
-        var parts = new ArrayList<byte[]>(List.of(opening.getBytes(UTF_8)));
-        for (String value : Iterables.limit(wanted, limit)) {
-            if (parts.size() > 1) {
-                parts.add(new byte[] {','});
-            }
-            parts.add(Shelf.jsonOf(value));
-        }
-        parts.add((wanted.size() > limit ? "],\"more\":true}" : "]}").getBytes(UTF_8));
-        return Bytes.concat(parts.toArray(byte[][]::new));
+                Replies.IN_TURN,
+                () -> new Found(new TreeMap<>(wanted).values(), Precondition.tagOfAll(table)),
+                found -> {
+                    request.response().putHeader(HttpHeaders.ETAG, found.tag);
+                    Replies.inParts(request, JSON, new OrderListing(opening, found.values, limit));
+                });
     }
 
     private void put(RoutingContext request, Shelf shelf, String id) {
@@ -142,6 +113,7 @@ public final class ZoneEndpoints implements Endpoints {
         save(request, () -> {
             var collection = new Fields("the body", Params.jsonBody(request));
             var _ = collection.oneOf("type", List.of("FeatureCollection"), type -> type);
+            ShapeJson.checkDatum(collection);
             var puts = new HashMap<String, String>();
             for (Fields feature : collection.objects("features", MOST_ORDERS)) {
                 String id = feature.json().path("id").asString("");
@@ -168,17 +140,19 @@ public final class ZoneEndpoints implements Endpoints {
                         () -> {
                             Map<String, String> puts = checked.get();
                             editions.checkRoomFor(puts);
+                            allowance.admit(() -> registry.table(Tables.ORDERS), puts);
                             return puts;
                         },
                         puts -> Replies.when(
                                 request,
-                                write(request, puts, Set.of()),
+                                CompletableFuture.allOf()
+                                        .thenCompose(_ -> write(request, puts, Set.of()))
+                                        .whenComplete((_, _) -> allowance.onDecided(puts.keySet())),
                                 _ -> Replies.json(request, Map.of("saved", puts.size())))));
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
         Routes.checkBeforeChange(request);
-        Params.refuseParameters(request, Precondition.PARAMETER);
         if (!editions.areAllowed()) {
             throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
         }
@@ -188,21 +162,14 @@ public final class ZoneEndpoints implements Endpoints {
         if (added > 0 && table.size() + added > MOST_ORDERS) {
             throw new ApiException(409, "a cluster holds at most " + MOST_ORDERS + " zones and watch lists");
         }
-        Precondition condition = Precondition.of(request);
-        List<Registry.Expected> expected = condition.check(table, puts, removals);
+        Precondition condition = Precondition.of(request, Shelf::unstamped);
         LOG.info(
                 "orders-written token={} put={} deleted={}",
                 Routes.caller(request).id(),
                 puts.keySet(),
                 removals);
-        return registry.update(Tables.ORDERS, puts, removals, expected)
-                .exceptionallyCompose(failure -> condition.isGiven()
-                        // Another write may have come between the check and the decision.
-                        ? registry.sync().thenCompose(_ -> {
-                            var _ = condition.check(registry.table(Tables.ORDERS), puts, removals);
-                            return CompletableFuture.failedFuture(failure);
-                        })
-                        : CompletableFuture.failedFuture(failure))
+        return condition
+                .update(registry, Tables.ORDERS, puts, removals)
                 .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
     }
 }

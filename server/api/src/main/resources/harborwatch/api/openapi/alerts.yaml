@@ -197,6 +197,9 @@ paths:
       summary: Makes a sector, or gives it another shape
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, description: 'The `etag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
+        - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
+        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -210,6 +213,9 @@ paths:
       summary: Removes a sector
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, description: 'The `etag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
+        - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
+        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -351,6 +357,7 @@ components:
             properties:
               name: {type: string}
               corners: {$ref: '#/components/schemas/Corners'}
+              etag: {type: string, description: For `If-Match`.}
               held: {type: object, properties: {token: {type: string, description: Its id.}, by: {type: string}, time: {type: integer, format: int64}}}
     Webhooks:
       type: object

@@ -46,6 +46,8 @@ class WebhookSenderTest {
     private final HttpServer receiver;
     private Overflow overflow = FakeDisks.ofOneNode(registry);
     private int laterAlerts;
+    private long skippedMs;
+    private volatile boolean isUnreachable;
     private volatile String rejected = "";
     private volatile Runnable duringFirstPost = () -> {};
 
@@ -67,9 +69,7 @@ class WebhookSenderTest {
     void newDistressGoesAheadOfABacklog() {
         duringFirstPost = () -> shards.alerts.add(
                 new AlertDraft(0xfff, Cause.DISTRESS, Priority.EMERGENCY, NOW, new Alert.Origin(0, 2, NOW)).toAlert());
-        senderOver(new OldAlerts(registry, Optional.empty(), overflow))
-                .send(true)
-                .join();
+        senderOver(new OldAlerts(registry, Optional.empty(), overflow)).send(0).join();
         assertThat(posts.get(1).findValuesAsString("alert")).startsWith("fff");
         assertThat(received()).hasSize(451).doesNotHaveDuplicates();
     }
@@ -80,9 +80,40 @@ class WebhookSenderTest {
         var nowMs = new AtomicLong(NOW);
         WebhookSender sender = senderAt(nowMs);
         for (int round = 0; round < 10; round++, nowMs.addAndGet(5_000)) {
-            sender.send(true).join();
+            sender.send(0).join();
         }
         assertThat(received()).hasSize(449);
+    }
+
+    @Test
+    void theNextNodeSendsWhileTheFirstCannot() {
+        shards.alerts.clear();
+        var nowMs = new AtomicLong(START);
+        List<WebhookSender> nodes = List.of(senderAt(nowMs), senderAt(nowMs), senderAt(nowMs));
+        for (int round = 1; round <= 5; round++) {
+            shards.alerts.add(FakeShards.closedAt(round, nowMs.addAndGet(100_000) - 50_000));
+            for (int rank = 0; rank < nodes.size(); rank++) {
+                isUnreachable = rank == 0 && round <= 3;
+                nodes.get(rank).send(rank).join();
+            }
+            assertThat(received()).hasSize(round);
+        }
+    }
+
+    @Test
+    void anAlertThatIsAlwaysRejectedDoesNotKeepDroppedOnesAway(@TempDir Path folder) throws Exception {
+        rejected = "1";
+        shards.alerts.removeIf(alert -> alert.id() != 1);
+        FolderArchive archive = new FolderArchive(folder.resolve("archive")).commit(0, List.of(dropped));
+        WebhookSender sender = senderWith(Optional.of(archive.archiver()));
+        for (; !received().contains("abc"); Thread.sleep(10)) {
+            skippedMs += 1_000;
+            sender.send(0).join();
+        }
+
+        rejected = "";
+        senderAt(new AtomicLong(NOW + skippedMs)).send(0).join();
+        assertThat(received()).contains("1");
     }
 
     @Test
@@ -90,12 +121,12 @@ class WebhookSenderTest {
         rejected = "1";
         var nowMs = new AtomicLong(NOW);
         WebhookSender sender = senderAt(nowMs);
-        sender.send(true).join();
+        sender.send(0).join();
         assertThat(received()).hasSizeLessThan(350);
         posts.clear();
         rejected = "";
         nowMs.addAndGet(5_000);
-        sender.send(true).join();
+        sender.send(0).join();
 
         assertThat(posts.getFirst().findValuesAsString("alert")).contains("1");
     }
@@ -110,7 +141,7 @@ class WebhookSenderTest {
         WebhookSender sender = senderAt(nowMs);
         for (int round = 0; round < 2; round++, nowMs.addAndGet(5_000)) {
             shards.alerts.add(FakeShards.closedAt(0xba00 + round, NOW));
-            sender.send(true).join();
+            sender.send(0).join();
         }
 
         assertThat(received()).containsExactly("fff");
@@ -122,9 +153,9 @@ class WebhookSenderTest {
         shards.alerts.clear();
         shards.alerts.add(FakeShards.closedAt(0xfff, slowMs));
         rejected = "fff";
-        senderAt(new AtomicLong(slowMs)).send(true).join();
+        senderAt(new AtomicLong(slowMs)).send(0).join();
         rejected = "";
-        senderAt(new AtomicLong(NOW)).send(true).join();
+        senderAt(new AtomicLong(NOW)).send(0).join();
 
         assertThat(received()).containsExactly("fff");
     }
@@ -141,7 +172,7 @@ class WebhookSenderTest {
     @Test
     void aDeletedWebhookGetsNoFurtherPost() {
         duringFirstPost = () -> registry.tables.remove(Webhook.TABLE);
-        senderWith(Optional.empty()).send(true).join();
+        senderWith(Optional.empty()).send(0).join();
         assertThat(posts).hasSize(1);
     }
 
@@ -151,13 +182,13 @@ class WebhookSenderTest {
         WebhookSender sender = senderWith(Optional.of(archive.archiver()));
         archive.unmount();
         for (int round = 0; round < 5; round++, Thread.sleep(10)) {
-            sender.send(true).join();
+            sender.send(0).join();
         }
         assertThat(received()).hasSize(450);
 
         archive.mount();
         for (; registry.table(Webhook.PROGRESS).isEmpty(); Thread.sleep(10)) {
-            sender.send(true).join();
+            sender.send(0).join();
         }
         assertThat(received()).hasSize(451).endsWith("abc");
         assertThat(posts).noneMatch(post -> post.has("gaps"));
@@ -167,7 +198,7 @@ class WebhookSenderTest {
     void withNoRoomOnTheDisksTheLossIsStated() {
         overflow = new FakeDisks(registry, 1, 0).on(1);
         laterAlerts = 40_000;
-        senderWith(Optional.empty()).send(true).join();
+        senderWith(Optional.empty()).send(0).join();
         assertThat(posts.getFirst().at("/gaps/0/to").asLong(0)).isEqualTo(START + 2);
     }
 
@@ -176,7 +207,7 @@ class WebhookSenderTest {
         laterAlerts = 40_000;
         WebhookSender sender = senderWith(Optional.empty());
         for (; registry.table(Webhook.PROGRESS).isEmpty(); Thread.sleep(10)) {
-            sender.send(true).join();
+            sender.send(0).join();
         }
         assertThat(received()).contains("abc").hasSize(40_451);
         assertThat(posts).noneMatch(post -> post.has("gaps"));
@@ -197,7 +228,7 @@ class WebhookSenderTest {
     }
 
     private WebhookSender senderOver(OldAlerts old) {
-        return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW));
+        return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW + skippedMs));
     }
 
     private List<String> received() {
@@ -208,6 +239,10 @@ class WebhookSenderTest {
 
     private void receive(HttpExchange exchange) throws IOException {
         try (exchange) {
+            if (isUnreachable) {
+                exchange.sendResponseHeaders(502, -1);
+                return;
+            }
             JsonNode post = Replies.JSON.readTree(exchange.getRequestBody().readAllBytes());
             if (post.findValuesAsString("alert").stream().anyMatch(id -> id.matches(rejected))) {
                 exchange.sendResponseHeaders(400, -1);

@@ -13,6 +13,8 @@ import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
+import harborwatch.api.FakeNode;
+import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
@@ -179,10 +181,14 @@ final class OrderJsonTest {
         String again = Shelf.stamped(packed("{'on':'enter'}", first));
 
         assertThat(again).isNotEqualTo(first);
-        assertThat(Precondition.tagOf(again)).isEqualTo(Precondition.tagOf(first));
+        assertThat(Precondition.tagOf(again, Shelf::unstamped)).isEqualTo(Precondition.tagOf(first, Shelf::unstamped));
         assertThat(keysIn(again)).isEqualTo(keysIn(first));
-        assertThat(new Precondition(null, "*").check(Map.of("zone/z", first), Map.of("zone/z", again), Set.of()))
-                .hasSize(1);
+        var registry = new FakeNode();
+        registry.update("orders", Map.of("zone/z", first), Set.of()).join();
+        new Precondition(null, "*", Shelf::unstamped)
+                .update(registry, "orders", Map.of("zone/z", again), Set.of())
+                .join();
+        assertThat(registry.table("orders")).containsEntry("zone/z", again);
     }
 
     private static Zone star(double innerDegrees) {
