@@ -73,7 +73,7 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `Lookout`'s circles of different radii have different prints, as real shapes do.
 
 `NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive` now has a second radar or other named ships. Its first set-up is kept, as the test of [a bug that cannot be mended](bugs/lone-dark-boat-abeam-stays-unconfirmed.md).
-- `AlertDeskTest`'s cancellation beside a silent shard now gets 503 first, and `CountingKeeper` [knows an arrival by its key](bugs/row-deleted-as-cells-move-on-narrow-links.md).
+- `AlertDeskTest`'s cancellation beside a silent shard now gets 503 first, and `CountingKeeper` [knows an arrival by its key](bugs/row-deleted-as-cells-move-on-narrow-links.md). An independent reader found no check weaker in either.
 
 ## With the fixes of what is kept, and of sessions
 

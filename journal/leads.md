@@ -49,3 +49,5 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A beacon and a camera's nameless `man_overboard` at one spot give two tracks and two alerts.
 - Playbacks of 600 aircraft took 9.7 s against 4.6 s before long legs were indexed, in one run.
 - Before `finalize`, a moving casualty gets two nearly equal holds, and a blank AIS message 5 may make a node of 0.12.0 refuse a whole batch of names.
+
+- A worker of 0.12.0 may drop an added shard's briefing. Undoing `identify` may leave an alert with the other caller's position. One trail had a gap of 24 s under short pauses.

@@ -117,7 +117,8 @@ final class Calls {
                 raised.saidMs = Math.max(raised.saidMs, doubt.madeMs());
             }
             if (current != null) {
-                retire(current, nowMs);
+                current.standDown("A later call has an alert of its own.", nowMs);
+                cases.touch(current);
             }
         }
         return ruling;
@@ -146,11 +147,13 @@ final class Calls {
             boolean isByLabel = !call.isOnTrack && Callers.labelOf(craft, call.signal.identityKey(), fleet) != null;
             Signal earlier = current.asCallByLabelOf(craft, fleet);
             if (isByLabel && earlier == null) {
-                current.callByLabel = current.callByLabel == null || call.signal.type() == Signal.Type.CALL
-                        ? call.signal
-                        : current.callByLabel;
-            } else if (!isByLabel && earlier != null) {
-                current.callByLabel = earlier;
+                current.ownSaidMs = current.lastOwnCallMs();
+                current.noteCallByLabel(call.signal);
+            } else if (!isByLabel) {
+                current.ownSaidMs = Math.max(current.ownSaidMs, call.signal.madeMs());
+                if (earlier != null) {
+                    current.noteCallByLabel(earlier);
+                }
             }
         }
     }
@@ -230,13 +233,6 @@ final class Calls {
         last.notes.remark("This craft calls and cancels again and again.", nowMs);
         last.soundAgain(nowMs);
         return last;
-    }
-
-    private void retire(Case former, long nowMs) {
-        former.alert.isActive = false;
-        former.alert.isLost = false;
-        former.notes.remark("A later call has an alert of its own.", nowMs);
-        cases.touch(former);
     }
 
     /** No acknowledgement or shelving covers a signal that follows a long silence, nor new words. */

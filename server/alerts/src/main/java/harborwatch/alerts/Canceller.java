@@ -99,8 +99,7 @@ final class Canceller {
 
     private boolean mayBeOfAFormerCasualty(Signal cancellation, Sighting sender, Case called, Fleet fleet, long nowMs) {
         Sighting stated = cancellation.sighting();
-        return endings.of(stated.identity()).stream()
-                .filter(one -> one.shown() != null && nowMs - one.heardMs() < LINGERS_MS)
+        return recentAlertsOf(stated.identity(), nowMs)
                 .map(Ending::craft)
                 .anyMatch(former -> stated.match(former).compareTo(stated.match(sender)) <= 0
                         && !called.trace.fits(former.withoutTrack(), fleet)
@@ -147,6 +146,10 @@ final class Canceller {
                 .filter(one -> one.shown() == null && isOfCraftOf(one, called, fleet, nowMs));
     }
 
+    private Stream<Ending> recentAlertsOf(long identity, long nowMs) {
+        return endings.of(identity).stream().filter(one -> one.shown() != null && nowMs - one.heardMs() < LINGERS_MS);
+    }
+
     private Set<Case> concernedBy(Ending cancellation) {
         var concerned = new LinkedHashSet<>(cases.onTrack(cancellation.craft().track()));
         concerned.addAll(cases.answeringTo(cancellation.identity()));
@@ -171,8 +174,22 @@ final class Canceller {
         }
         if (ending.shown() == null) {
             concernedBy(ending).forEach(one -> apply(ending, one, fleet, nowMs));
+        } else {
+            concernedBy(ending).forEach(one -> standDownIfCopy(ending, one, fleet, nowMs));
         }
         return true;
+    }
+
+    /** A shard that could not ask another has raised a call again, and the first alert was closed before the two met. */
+    private void standDownIfCopy(Ending close, Case called, Fleet fleet, long nowMs) {
+        long track = called.track == 0 ? called.alert.track : called.track;
+        if (called.stands()
+                && (track == 0 || track == close.craft().track())
+                && close.hasClosedAllOf(called)
+                && called.trace.fits(close.craft(), fleet)) {
+            called.standDown("This call had another alert, which has been closed.", nowMs);
+            cases.touch(called);
+        }
     }
 
     /** For a case that has come from another shard, or out of a shared alert. */
@@ -195,18 +212,27 @@ final class Canceller {
             cancel(called, cancellation, fleet, nowMs);
         } else if (isAfter || order == Order.UNKNOWN) {
             noteUnsure(cancellation, called, nowMs);
+        } else if (cancellation.wasOvertakenIn(called)
+                && called.notes.remark(
+                        "A cancellation of %s came late. The craft has called again since."
+                                .formatted(Raiser.dateOf(cancellation.madeMs())),
+                        nowMs)) {
+            called.soundAgain(nowMs);
+            cases.touch(called);
         }
     }
 
     /** A supervisor who has taken two callers for one may be wrong. */
     private boolean isCancelledByEveryCaller(Ending last, Case called, Fleet fleet, long nowMs) {
         Signal byLabel = called.callByLabel;
-        if (byLabel == null || called.sends == Identity.NONE || called.sends == byLabel.identityKey()) {
-            return true;
+        if (byLabel == null) {
+            // A craft that has lately had an alert of its own may mean that one.
+            return last.identity() == called.calledAs
+                    || last.identity() == Identity.NONE
+                    || recentAlertsOf(last.identity(), nowMs).findAny().isEmpty();
         }
         return last.identity() == byLabel.identityKey()
-                ? cancellationsOf(called.sends, called, fleet, nowMs)
-                        .anyMatch(one -> one.orderTo(called) == Order.AFTER)
+                ? cancellationsOf(called.sends, called, fleet, nowMs).anyMatch(one -> one.madeMs() > called.ownSaidMs)
                 : cancellationsOf(byLabel.identityKey(), called, fleet, nowMs)
                         .anyMatch(one -> one.covers(byLabel, nowMs));
     }

@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import com.google.common.collect.Comparators;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
@@ -60,6 +61,8 @@ final class Case {
     private static final int RESTORED = NOTES + 6;
     private static final int ABSORBED = NOTES + 7;
     private static final int CALL_BY_LABEL = NOTES + 8;
+    private static final int OWN_CALL = NOTES + 9;
+    private static final int UNPLACED_CALL = NOTES + 10;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -106,6 +109,12 @@ final class Case {
     /** A call that shares the alert with its craft's own only because a supervisor has taken that craft for the caller. */
     @Nullable
     Signal callByLabel;
+
+    /** Beside that, when its craft made its own newest call. */
+    long ownSaidMs;
+
+    /** One of its calls gave no position. */
+    boolean hasUnplacedCall;
 
     /** By each alert that was merged into it, its own version then. */
     private final SequencedMap<Long, Long> absorbed = new LinkedHashMap<>(0);
@@ -253,6 +262,29 @@ final class Case {
             mentions.remove(
                     Collections.min(mentions.subList(0, MOST_MENTIONS), Comparator.comparing(Signal::priority)));
         }
+    }
+
+    /** Keeps the newest, and a call before any mention. */
+    void noteCallByLabel(Signal call) {
+        callByLabel = callByLabel == null
+                ? call
+                : Comparators.max(
+                        callByLabel,
+                        call,
+                        Comparator.comparing((Signal one) -> one.type() == Signal.Type.CALL)
+                                .thenComparingLong(Signal::madeMs));
+    }
+
+    /** When its craft's own newest call was made, if it has one. */
+    long lastOwnCallMs() {
+        return callByLabel == null ? saidMs : ownSaidMs;
+    }
+
+    /** For a case that another alert stands for. */
+    void standDown(String why, long nowMs) {
+        alert.isActive = false;
+        alert.isLost = false;
+        notes.remark(why, nowMs);
     }
 
     void noteAbsorbed(Case younger) {
@@ -406,6 +438,10 @@ final class Case {
         if (callByLabel != null) {
             byte[] call = QueryCodec.encode(callByLabel);
             out.putSection(CALL_BY_LABEL, body -> body.putBlob(call));
+            out.putSection(OWN_CALL, body -> body.putLong(ownSaidMs));
+        }
+        if (hasUnplacedCall) {
+            out.putSection(UNPLACED_CALL, body -> body.putByte(1));
         }
         if (published == null) {
             out.putSection(HELD, body -> body.putLong(heldUntilMs).putBlob(AlertCodec.encode(alert.toAlert())));
@@ -475,7 +511,9 @@ final class Case {
         if (sections.has(CALL_BY_LABEL)) {
             found.callByLabel =
                     QueryCodec.decodeSignal(sections.reader(CALL_BY_LABEL).getBlob());
+            found.ownSaidMs = sections.has(OWN_CALL) ? sections.reader(OWN_CALL).getLong() : found.saidMs;
         }
+        found.hasUnplacedCall = sections.has(UNPLACED_CALL);
         return found;
     }
 }

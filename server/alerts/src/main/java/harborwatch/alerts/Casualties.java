@@ -10,6 +10,7 @@ import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps alerts and tracks in step: a casualty has exactly one active alert, and a track shows the emergency of that. */
@@ -92,6 +93,10 @@ final class Casualties {
         Signal call = shared.callByLabel;
         if (call != null && hasLostItsLabel(shared, craft, fleet)) {
             shared.callByLabel = null;
+            if (shared.ownSaidMs < shared.saidMs) {
+                shared.saidMs = shared.ownSaidMs;
+                shared.witnesses.clear();
+            }
             shared.calledAs = craft.sentIdentity();
             shared.alert.identity = Identity.text(craft.sentIdentity(), craft.identity());
             shared.given = craft.shownIdentity();
@@ -175,10 +180,12 @@ final class Casualties {
         Craft craft = fleet.craft(older.track);
         Signal olderCall = craft == null ? null : older.asCallByLabelOf(craft, fleet);
         Signal youngerCall = craft == null ? null : younger.asCallByLabelOf(craft, fleet);
-        if ((olderCall == null) != (youngerCall == null)) {
-            older.callByLabel = olderCall == null ? youngerCall : olderCall;
-        } else if (older.callByLabel == null) {
-            older.callByLabel = younger.callByLabel;
+        if (olderCall == null || youngerCall == null) {
+            older.ownSaidMs = Math.max(
+                    olderCall == null ? older.lastOwnCallMs() : 0, youngerCall == null ? younger.lastOwnCallMs() : 0);
+            Stream.of(olderCall, youngerCall, younger.callByLabel)
+                    .filter(Objects::nonNull)
+                    .forEach(older::noteCallByLabel);
         }
         if (younger.isCall() && !older.isCall()) {
             older.becomeCall();

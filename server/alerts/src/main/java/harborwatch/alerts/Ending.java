@@ -89,6 +89,20 @@ record Ending(
         return wasCorrected || !called.witnesses.haveOneFrom(sensor, saidMs) ? Order.AFTER : Order.UNKNOWN;
     }
 
+    /** For one that is before a case's last call: whether it follows the first, so that the last is a new one. */
+    boolean wasOvertakenIn(Case called) {
+        return madeMs > called.alert.calledMs;
+    }
+
+    /** Whether it is the close of an alert that had every call of that case. */
+    boolean hasClosedAllOf(Case called) {
+        return shown != null
+                && sensor.isEmpty()
+                && shown.isCall == called.isCall()
+                && shown.gist.includesAll(called.gist)
+                && shown.witnesses.haveAllOf(called.witnesses);
+    }
+
     /** By its sensor's clock, however wrong, unless that has been put right since. */
     boolean followsOwnCallsIn(Case called) {
         boolean wasCorrected = !isOnTime(saidMs, madeMs)

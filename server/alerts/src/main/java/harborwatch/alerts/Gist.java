@@ -36,6 +36,10 @@ final class Gist {
         return (bitOf(signal.emergency()) & ~kinds) == 0 && (signal.text() == null || includes(signal.text()));
     }
 
+    boolean includesAll(Gist other) {
+        return (other.kinds & ~kinds) == 0 && textHashes.containsAll(other.textHashes);
+    }
+
     boolean includes(String text) {
         return textHashes.contains(hashOf(text));
     }

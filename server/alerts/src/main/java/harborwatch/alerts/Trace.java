@@ -88,6 +88,7 @@ final class Trace {
         return fleet.craft(of.track) != null
                 && isByIdentityAlone
                 && statedPlace() != null
+                && !of.hasUnplacedCall
                 && of.alert.otherPlaces.isEmpty()
                 && stated().withoutTrack().match(craft) == Match.SAME
                 && stated().withoutTrack().match(last(fleet)) != Match.SAME;
@@ -102,6 +103,7 @@ final class Trace {
     void locate(@Nullable Place place, long timeMs, long nowMs) {
         Place shown = of.alert.place;
         if (place == null) {
+            of.hasUnplacedCall = true;
             return;
         }
         boolean isBetter = shown == null
@@ -166,6 +168,7 @@ final class Trace {
             locate(other.of.alert.place, other.placeMs, nowMs);
         }
         tracked = tracked == null ? other.tracked : tracked;
+        of.hasUnplacedCall |= other.of.hasUnplacedCall;
         isByIdentityAlone &= other.isByIdentityAlone;
     }
 

@@ -148,6 +148,7 @@ public final class Watch {
                 .map(query -> answer(query, fleet, nowMs))
                 .toList();
 
+        offerCancelledToNamesakes(fleet, nowMs);
         noteCasualties(turn.changes());
         cases.changed().forEach(one -> unsettled.add(one.track));
         unsettled.remove(0L);
@@ -172,6 +173,18 @@ public final class Watch {
         boolean mustWait = query.command() instanceof AlertCommand.Act act
                 && (cases.withId(act.alert()) == null ? rules.cases : cases).isStepFull();
         return mustWait ? () -> ASK_AGAIN : queries.answer(query, fleet, nowMs);
+    }
+
+    /** One may have appeared since the last review. */
+    private void offerCancelledToNamesakes(Fleet fleet, long nowMs) {
+        for (Case one : List.copyOf(cases.changed())) {
+            Craft craft = one.cancelledMs != 0 && one.published != null && one.published.isActive()
+                    ? fleet.craft(one.track)
+                    : null;
+            if (craft != null) {
+                queries.offerToNamesakes(one, craft, fleet, nowMs);
+            }
+        }
     }
 
     private boolean pledge(long edition) {

@@ -82,6 +82,15 @@ final class Witnesses {
         return witness != null && witness.mayHave(call.saidMs());
     }
 
+    /** True if the others have a call, and each of their last is one of these. */
+    boolean haveAllOf(Witnesses others) {
+        return !others.bySensor.isEmpty()
+                && others.bySensor.entrySet().stream().allMatch(other -> {
+                    Witness own = bySensor.get(other.getKey());
+                    return own != null && own.dates.contains(other.getValue().saidMs());
+                });
+    }
+
     Set<String> sensors() {
         return bySensor.keySet();
     }

@@ -8,6 +8,7 @@ import static harborwatch.model.alert.Signal.Type.MENTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import harborwatch.alerts.Coast.Ship;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
@@ -20,11 +21,13 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one signal or action may do to the alert of another. Each test also runs with a takeover before every step. */
@@ -410,6 +413,89 @@ final class DistressSignalsTest {
 
         assertThat(coast.active()).map(Alert::identity).isEqualTo(calling);
         assertThat(ship.emergency).isEqualTo(calling.contains(SHIP) ? DISTRESS : NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X+ Y+ join X- X+ old, X Y", "X+ Y+ join Y- X+ X-, ''", "X+ Y+ Y- join Y-, X", "X+ X- Y+ join X-, Y"})
+    void andSoInEveryOrder(String steps, String calling) {
+        var identities = Map.of("X", "mmsi:240000999", "Y", SHIP);
+        Ship ship = coast.ship(0, SHIP, 0);
+        Hear lateCopy = word(CALL, "relay", identities.get("X"), null, 0);
+
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "join" -> ship.label = identities.get("X");
+                case "old" -> coast.tell(0, lateCopy);
+                default ->
+                    coast.tell(
+                            0,
+                            word(
+                                    step.endsWith("+") ? CALL : CANCELLATION,
+                                    "dsc",
+                                    identities.get(step.substring(0, 1)),
+                                    null,
+                                    0));
+            }
+            coast.pass(4_000);
+        }
+        ship.label = null;
+        coast.pass(2_000);
+
+        assertThat(coast.active())
+                .map(Alert::identity)
+                .containsExactlyInAnyOrderElementsOf(
+                        Maps.filterKeys(identities, calling::contains).values());
+    }
+
+    @Test
+    void norDoesACallerCancelTheNamelessBoatThatWasTakenForIt() {
+        Ship boat = coast.ship(0, SHIP, 0);
+        boat.given = SHIP;
+        boat.emergency = DISTRESS;
+        boat.reports("camera", NONE);
+        coast.pass(1_000);
+        say(CALL, "dsc", 0);
+
+        assertThat(say(CANCELLATION, "dsc", 0)).isEqualTo(Result.AMBIGUOUS);
+        assertThat(boat.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
+    void aNewCallSoundsThoughItOvertakesTheLastOnesCancellation() {
+        say(CALL, "dsc", 0);
+        act(Action.ACKNOWLEDGE, coast.only());
+        coast.pass(20_000);
+        say(CALL, "dsc", 0);
+
+        say(CANCELLATION, "dsc", -10_000);
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.acknowledged() == null);
+    }
+
+    @Test
+    void aCopyThatAnotherShardRaisedIsNoEmergencyOnceItsAlertIsClosed() {
+        Hear call = word(CALL, "phone", null, Coast.north(0), 0);
+        coast.tell(0, call);
+        Alert first = coast.only();
+        coast.tell(1, call);
+
+        act(Action.CLOSE, first);
+        coast.pass(1_000);
+
+        assertThat(coast.active()).isEmpty();
+    }
+
+    @Test
+    void aCallWithNoPositionReachesANamesakeThatAppearsJustBeforeTheOtherCancels() {
+        coast.ship(0, SHIP, 0);
+        say(CALL, "dsc", 0);
+        coast.pass(1_000);
+        Ship namesake = coast.ship(1, SHIP, 100_000);
+
+        sayAt(CANCELLATION, SHIP, Coast.north(0), 0);
+        coast.pass(1_000);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(namesake.id);
     }
 
     @Test

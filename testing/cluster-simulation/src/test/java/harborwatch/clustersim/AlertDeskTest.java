@@ -25,6 +25,7 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.gateway.UnavailableException;
 import harborwatch.stream.message.Message;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -171,6 +172,20 @@ final class AlertDeskTest {
     }
 
     @Test
+    @KnownBug("note-repeated-after-merge")
+    void aNoteThatIsResentLongAfterItsAlertWasMergedIsKeptOnce() {
+        long track = launch(SHIP, LAT_E7);
+        say(Signal.Type.CALL, SHIP);
+        Alert younger = alertOf(say(Signal.Type.CALL, OTHER));
+        var note = new Act(Action.NOTE, younger.id(), younger.version(), "north", "No answer");
+        outcomeOf(note);
+        correct(Correction.Action.IDENTIFY, track, LAT_E7, OTHER);
+        cluster.scheduler.runFor(60_000);
+
+        assertThat(alertOf(outcomeOf(note)).notes()).map(Alert.Note::text).containsExactly("No answer");
+    }
+
+    @Test
     void anAcknowledgementOfAMergedAlertCoversNoLaterWords() {
         long track = launch(SHIP, LAT_E7);
         say(Signal.Type.CALL, SHIP);
@@ -245,8 +260,9 @@ final class AlertDeskTest {
         assertThat(emergencyOf(track)).isEqualTo(Emergency.NONE);
     }
 
-    @Test
-    void aNamesakeOnASilentShardCancelsNoAlarmButTheCasualtyCanFromItsPlace() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNamesakeOnASilentShardCancelsNoAlarm(boolean isPlaced) {
         int latE7 = edgeOfNextShard() + 2_000_000;
         launch(SHIP, LAT_E7);
         long casualty = launch(SHIP, latE7);
@@ -254,12 +270,23 @@ final class AlertDeskTest {
         signalFrom(latE7);
         cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(LAT_E7);
 
-        var unplaced = submit(word(Signal.Type.CANCELLATION, SHIP, null));
-        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.DISTRESS);
-        assertThat(unplaced.exceptionNow()).isInstanceOf(UnavailableException.class);
+        var answer = submit(word(Signal.Type.CANCELLATION, SHIP, isPlaced ? new Place(LAT_E7, 0, 200_000) : null));
 
-        outcomeOf(word(Signal.Type.CANCELLATION, SHIP, new Place(latE7, 0, 10)));
-        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.NONE);
+        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.DISTRESS);
+        assertThat(answer.exceptionNow()).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void norDoesItsCallTakeTheAlertOfOneWithNoPosition() {
+        int edgeE7 = edgeOfNextShard();
+        long casualty = launch(SHIP, edgeE7 - 500_000);
+        launch(SHIP, edgeE7);
+        say(Signal.Type.CALL, SHIP);
+        cluster.isLost = message -> message instanceof Message.Ask ask && ask.shard() == shardAt(edgeE7);
+
+        outcomeOf(word(Signal.Type.CALL, SHIP, new Place(edgeE7, 0, 10)));
+
+        assertThat(emergencyOf(casualty)).isEqualTo(Emergency.DISTRESS);
     }
 
     @Test

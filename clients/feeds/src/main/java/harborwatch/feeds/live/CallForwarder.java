@@ -286,7 +286,7 @@ final class CallForwarder {
                 .filter(slot -> isInTurn.test(slot.newest.call) && !slot.isInFlight && nowMs - slot.triedMs >= RETRY_MS)
                 .collect(Collectors.partitioningBy(Slot::cancels));
         // Cancellations wait for a shard that is down, so they go apart from the calls, and take only one sender.
-        boolean mayCancel = cancels.getOrDefault(false, List.of()).isEmpty()
+        boolean mayCancel = !cancels.getOrDefault(true, List.of()).isEmpty()
                 && waiting.values().stream().noneMatch(slot -> slot.isInFlight && slot.cancels());
         List<Attempt> due = cancels.getOrDefault(mayCancel, List.of()).stream()
                 .sorted(Comparator.comparingLong(slot -> slot.triedMs))

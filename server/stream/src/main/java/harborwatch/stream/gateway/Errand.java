@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shard that is down must not hold up a call. After a takeover's time the call goes to another, and if the silent shard had an
  * alert for it, the two are merged later. If it has a namesake, it is told of the call by letter. A cancellation waits for it,
- * unless its position says whose it is.
+ * since it may be that namesake's.
  */
 final class Errand {
     private static final long DEADLINE_MS = 4_500;
@@ -199,11 +199,12 @@ final class Errand {
         Sighting stated = signal.sighting();
         boolean cancels = signal.type() == Signal.Type.CANCELLATION;
         CompletableFuture<Void> patience = impatient.isDone() ? after(STRAGGLERS_MS) : impatient;
-        // A slow shard may have a craft that fits better, or the namesake that makes a cancellation ambiguous.
-        Predicate<Finding> showsIt = finding -> finding.craft().stream()
-                .filter(Craft::isOnScreen)
-                .map(craft -> stated.match(craft.sighting()))
-                .anyMatch(match -> (cancels || signal.place() != null) ? match == Match.SAME : match != Match.OTHER);
+        // A slow shard may have a craft that fits better.
+        Predicate<Finding> showsIt = finding -> !cancels
+                && finding.craft().stream()
+                        .filter(Craft::isOnScreen)
+                        .map(craft -> stated.match(craft.sighting()))
+                        .anyMatch(match -> signal.place() != null ? match == Match.SAME : match != Match.OTHER);
         return askAll(new Query(hear, Mode.LOOK), showsIt, STRAGGLERS_MS, patience)
                 .thenCompose(findings -> {
                     List<Sighting> callers = stated.candidatesAmong(
@@ -218,10 +219,8 @@ final class Errand {
                     }
                     List<Integer> holders = holdersOf(findings, callers);
                     boolean isLeaving = !holding(findings, Holding.LEAVING).isEmpty();
-                    boolean mayBeANamesakes =
-                            cancels && callers.stream().noneMatch(one -> stated.match(one) == Match.SAME);
                     List<Integer> silent = silentIn(findings);
-                    boolean isSure = mayBeANamesakes
+                    boolean isSure = cancels
                             ? wasMissed && !isLeaving && silent.isEmpty()
                             : impatient.isDone() || (!isLeaving && (wasMissed || !holders.isEmpty()));
                     if (!isSure || findings.isEmpty()) {
