@@ -15,3 +15,5 @@ With 80% of the packets lost, the long doubles were ids that [passed to a neighb
 
 Also tried: in heavy clutter, a track that was never live takes no plot once a scan has missed it. In twelve runs, long doubles with unconfirmed tracks fell from 23 to 18, but a ship was live twice, where none had been.
 It was not kept. Those runs had 99.88% of the objects on the screen. The test's one seed had ceased to show the bug, so it now plays four that do.
+
+Kept: a nameless track that was never live leaves the screen at a score of 7, and not of -4. In 24 runs in rain, such doubles fell from 45 to 36, with 99.89% of objects on the screen either way.

@@ -25,4 +25,7 @@ One run of `audit local --storm 1000 --seed 418300 --upgrade-from OLD --faults b
 That was about 22 s after all nodes had restarted, while reports took up to 20 s and many were refused. Two of the second tracks were new, and one pair was of two older tracks. It was not traced, and its record was not kept.
 
 [The rule for close tracks](../two-only-while-shown-two.md) decides only which track is live, and does not mend these.
-Eight full storms from seed 1300001 had 155 such spells before that rule and `Encounters` came in, and 509 with both. Which change did that is not known.
+Twelve storms of 20,000 objects from seed 2100001 had 100 such spells under 0.12.0, 123 with that rule and `Encounters`, and 119 later. So 0.13.0 has about a fifth more, and the cause was not found.
+
+Two cures were run on twelve storms of 8,000, which had 49. Taking tracks that were never live [off the screen sooner](f10-rough-input.md) left 48.
+Doing so for suspected tracks that two scans have missed left 45, but real ships left the screen a tenth more often, so it was not kept.

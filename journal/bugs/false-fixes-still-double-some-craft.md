@@ -30,3 +30,5 @@ The rest are not known to be unavoidable. In the test's two worlds, the craft's 
 
 With [the rule for close tracks](../two-only-while-shown-two.md), the worlds from 7760001 give 7, 3 and 8. In most, the two tracks lie 0.3 to 46 km apart, and no scan has seen the named one for over a minute, or ever.
 Doubting such a track beside any newer nameless one of its velocity mended one of fifteen, and was not kept.
+
+Doubting an unseen ship within 2.5 km of any nameless track of its velocity mended none of the 9 and 9 in 300 spoofed and 300 drifting worlds from seed 2100001.

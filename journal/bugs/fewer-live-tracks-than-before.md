@@ -23,3 +23,5 @@ Trusting two tracks that one sensor has seen together in nine of its last twelve
 won 0.21 points in ten storms, and those spells rose from 3 to 9. Neither was kept.
 
 Eight full storms had 99.34% live before [the rule for close tracks](../two-only-while-shown-two.md), and 99.30% after it.
+
+Now that the rule for close tracks backs it up, `Suspicion` doubts from 0.07, and not 0.04. Twelve storms of 20,000 went from 99.10% live to 99.30%, with five spells of over 5 s either way. The test asks for 99.7%.

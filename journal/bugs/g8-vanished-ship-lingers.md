@@ -14,3 +14,5 @@ In the three that are left, the neighbours' plots happened to fall on the berth,
 
 Lowering the log odds against a ship leaving its berth, from 8 to 6, took 1,199 layouts from 16 to 4. But in 16 runs of `harbor`, real ships then left the screen 0.11 times an hour, and not 0.06. It was not kept.
 The test plays three layouts that fail either way.
+
+Letting no one plot more than halve the odds that a berth has been left was tried too. Five of 200 layouts lingered with it, and five without.

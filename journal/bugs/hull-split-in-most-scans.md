@@ -1,13 +1,12 @@
-# A long hull that most scans split is live twice if it lies at rest or states no size
+# A long hull that most scans split is live twice while it lies at rest or is first seen
 
 - State: open
 - Kind: picture
 - Found by: a review of the journal
-- Test: `BrokenWorldsTest.aNamedHullThatStatesNoSizeAndIsMostlySplitIsLiveOnce`
+- Test: `BrokenWorldsTest.aHullThatLiesAtRestAndIsMostlySplitIsLiveOnce`
 
-Two boats that now and then give one plot have [the same reports](f3-long-doubles-by-cause.md#what-no-tracker-can-decide). Of the five known worlds, [the rule for close tracks](../two-only-while-shown-two.md) mends three
-(`BrokenWorldsTest.aHullThatFourScansInFiveSplitIsLiveOnce`).
+Two boats that now and then give one plot have [the same reports](f3-long-doubles-by-cause.md#what-no-tracker-can-decide). Four of five known worlds are mended (`aHullThatFourScansInFiveSplitIsLiveOnce`).
+For the fourth, one plot of a named hull's middle is now enough to doubt its far end, in clear water. That cost 0.02 points of live time in 2,000 worlds.
 
-Left are hulls at rest after their first eight scans, and named ones that state no size, while most scans see both ends. To doubt those is to doubt any two boats that anchor within 300 m of each other.
-
-In `real-coast` seed 1300006, a split hull of 354 m is live twice for 11 s at the start, while its two tracks have very different velocities.
+It did not mend a hull at rest under a radar that scans in 11 s. Of 2,000 new worlds, three more have a hull with no name yet, whose new tracks have false velocities.
+To doubt all such pairs is to doubt any two boats that anchor within 300 m of each other.

@@ -1,11 +1,13 @@
-# A small named boat can have two live tracks side by side for over 10 s
+# A small named boat could have two live tracks side by side for over 10 s
 
-- State: open
+- State: fixed
 - Kind: picture
 - Found by: an independent coast of 30,000 objects, with no fault
 - Test: `BrokenWorldsTest.aBoatThatSharesItsIdentityAndStatesAnOldVelocityIsLiveOnce`
 
-One of [19 long doubles](unfed-flight-stays-live.md) was a boat of 24 m, with tracks 29 m apart. Its record was not kept. If the second track was nameless, [the rule for close tracks](../two-only-while-shown-two.md) should cover it.
-But that is not shown: thousands of lone boats under one or two biased radars had no such double before the rule either.
+One of [19 long doubles](unfed-flight-stays-live.md) was a boat of 24 m, with tracks 29 m apart. Its record was not kept, so it could not be run again. Small worlds showed two ways past [the rule for close tracks](../two-only-while-shown-two.md).
 
-The test's boat has two named tracks 86 m apart. It shares its identity, states an old velocity and is seldom heard, so its fixes pass for two transponders'. The rule does not weigh such a pair.
+- A seldom heard boat that no scan had seen lay 25 m from its own echo. The rule counted only scans since both tracks began, and took a ban on merging for proof of two. Now steady plots of the echo are enough (`aSeldomHeardShipIsNotLiveBesideItsOwnEcho`).
+- Two tracks of one shared identity were never weighed. Now the one that no scan sees is unconfirmed once the identity is heard where it can have gone, until its next report.
+
+The cost: a boat at anchor with no echo is unconfirmed until its next fix, when a namesake passes close by.

@@ -5,9 +5,13 @@
 - Found by: `harbor-watch skies`
 - Test: `SkiesTest.norOneThatOtherPlotsHaveLedMilesOff`
 
-After [the rule for close tracks](../two-only-while-shown-two.md), one of 200 open skies shows it. The two tracks lie 2 to 8 km apart on different courses, and both are still getting plots. One of them has begun on the aircraft's, and goes on by clutter or by another's.
-Among flawed radars (`skies --mixed`) a few in 200 do, and one of those was of two close tracks that scans had seen together.
+Sixteen were traced. In about half, a track had lost its aircraft, and lived on a false plot every few scans, since under a clear sky any plot within a turn's reach counted as foretold.
+A flight that is young or has just been missed is now unconfirmed after a plot off its course, until one lies on it. In 300 open and 300 mixed skies that took long doubles from 5 and 9 to 1 and 5, for 0.15 points of live time.
 
-Doubting every young flight that is unfed for 8.5 s did not cure it, and cost 1.4 points of live time.
+What is left:
 
-In `real-coast` seed 1300008, a false flight made of ships' plots counts as a ship's double for 15 s, from 3 km off.
+- Two aircraft cross, and their tracks swap plots for a scan or two. The judge then counts both tracks as one aircraft's.
+- False plots fall near the course by chance, as in sky 913008. Doubting those too cost 0.6 points, and mended no more in those 600 skies.
+- A false flight made of clutter and ships' plots counts as a ship's double, as in `real-coast` seed 1300008.
+
+Doubting every young flight that is unfed for 8.5 s did not cure it, and cost 1.4 points.

@@ -1,13 +1,19 @@
-# After a deep overload, an object is now and then live twice for over 10 s
+# In a deep overload, an object is now and then live twice for over 10 s
 
 - State: open
 - Kind: picture
 - Found by: the audit and the fault suite
-- Test: `RestartInAStormTest.norIsOneBesideATrackThatGoesUnfed`
+- Test: `TransponderTest.aBoatThatIsFirstHeardWhileItsPlotsAreRefusedIsLiveOnce`
 
-It was seen on separate machines; [for 48 s in a storm with a kill](lost-track-live-again-after-handoff.md); [once on twelve new nodes](../cold-nodes.md); [in one of eight floods](../refusing-on-a-full-core.md); and in four of four runs of `faults overload-both`.
+It was seen on separate machines; [in a storm with a kill](lost-track-live-again-after-handoff.md); [on twelve new nodes](../cold-nodes.md); [in a flood](../refusing-on-a-full-core.md); and in most runs of `faults overload-both`.
 
-One cause is mended. A ship's track passes to a drone's plots, and its kind and its past keep both live. For 45 s after an overload those no longer count (`RestartInAStormTest.aShipsTrackThatHasPassedToADroneIsNotLiveBesideIt`).
-In the other runs a nameless track stayed live for 10 to 23 s with no report. With no cluster such a track is doubted within 7 s, so reviews that a starved worker puts off are the suspect.
+Three causes are mended, each with a test in `RestartInAStormTest`:
 
-None of 24 simulated storms with a takeover and an overload has a double now. The test's storm also has an outage, after which an unfed nameless track stays live beside an aircraft for 11 s.
+- A ship's track passed to a drone's plots, and its kind and its past kept both live.
+- A track [lived on stray plots](upgrade-in-a-storm-doubles-objects.md).
+- A boat left its berth while its water was closed. Its track at rest grew no vaguer, and scans were slow to count as misses again. It is now unconfirmed once scans see a neighbour 20 s after it.
+  In eight simulated closures that had shown it, spells of 7 s or more fell from 19 to none.
+
+`faults overload-both` was then run twice on four cores that had other work, so that reports took 25 s. One run had no long double, and the other nine, of up to 33 s.
+In the five that were listed, a nameless track had had no report for 14 to 29 s, and lay 200 to 500 m from a named one. The test shows the like.
+Doubting every nameless track in closed water would end it, but zones would then judge none of them. That was not tried.

@@ -484,6 +484,20 @@ class TransponderTest {
         assertThat(desk.liveRows()).hasSize(2);
     }
 
+    @KnownBug("untraced-doubles-under-faults")
+    @Test
+    void aBoatThatIsFirstHeardWhileItsPlotsAreRefusedIsLiveOnce() {
+        play(0, 40, 2, second -> scan(second, 0, 0));
+        play(40, 100, 2, second -> {
+            desk.overload();
+            if (second >= 70) {
+                ship(NAME, 8 * (second - 40), 0, 8, 90);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSizeLessThan(2);
+    }
+
     @KnownBug("fixes-spoofed-before-any-scan")
     @Test
     void aShipWhoseFixesAreFarOffFromTheFirstIsLiveOnce() {
