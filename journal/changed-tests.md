@@ -85,7 +85,10 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `ErasTest` and `FirstEraTest` compare in the new units, with the same bounds.
 - `SignInRoomTest`'s stranger waits where it was refused.
 
-
 The tracker's `Desk.close` now tells only the area's owner, as a node does. The open bug of `OutageTest.norAfterAShortOutage` has a new test, since that one passes.
 
 `SkiesTest`'s open bug no longer plays sky 1300009, and goes on to mixed skies. Sky 913008 passed for a while, and is expected to fail again. `BrokenWorldsTest`'s split hull has world 2101316 in place of 1903, which passes.
+
+## With the fixes of overload
+
+- `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp` now has the worker answer other requests during the wait. Its first set-up cannot be told from a pause, and now asks that the report be kept.

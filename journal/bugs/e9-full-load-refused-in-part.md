@@ -1,11 +1,16 @@
-# Beside other work on its machine, `faults whole-brief` leaves up to 16% of timely reports unsaved, where it allows 1%
+# With some seeds, or beside other work, `faults whole-brief` leaves more than its 1% of timely reports unsaved
 
 - State: open
 - Kind: overload
 - Found by: the project's own floods, and a review of its records
 - Test: `ShortfallsUnderLoadTest.aSuccessorWhoseFirstStepsAreLongTakesAFlush`
 
-Alone on a quiet machine, the case now passes with next to nothing refused. Beside a second cluster it failed eight runs of nine, so there is little slack. See [the trace](../passing-queues.md).
+Alone on a quiet machine, the case passes five runs of five, and with two new seeds of three. Seed 22 failed two runs of three, with 3.9 and 2.5%. See [the runs](../passing-queues.md#the-runs-since).
+An earlier build failed eight runs of nine beside a second cluster, with up to 16%.
 
-The nodes' two cores are then full while the coast is found, and again at the kill. A successor whose first steps are long counts as starved, and its strain refuses the whole flush. The test is a model of that.
-Excusing a starved worker during a flush changed nothing in the model, and was left out.
+The nodes' two cores are full while the coast is found, and again at the kill. In the traced failure, a successor whose rows waited 1.4 s became strained in its fifth second, and threw 164,000 away.
+Slow steps or slow delivery had ended its respite; the trace does not say which. The test is a model of long steps. It now loses 11,000 rows, where it lost 187,000.
+
+Losing a site at the national peak [refused 21 to 36%](../site-loss.md) when it was last run, before these changes. It counts here until it has been run again.
+
+The next thing to try is a respite that ends only once a quarter of its rows are overdue, and in which slow delivery shortens the wait. It was written, but not run on real processes, and so left out.

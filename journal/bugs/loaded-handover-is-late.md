@@ -1,10 +1,13 @@
-# Handing over a loaded worker on starved cores delays accepted reports by 3 to 4 s
+# A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long
 
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: `ShortfallsUnderLoadTest.aSlowHandoverSavesNothingLate`
+- Test: `ShortfallsUnderLoadTest.norDoesASlowerHandover`
 
-See [slow nodes](../slow-nodes.md), and run `harbor-watch faults starved upgrade`. Warming the heir first has not been tried.
+A new worker took what had piled up at any age, so that an outage would cost no report. See [slow nodes](../slow-nodes.md).
 
-A new worker takes what piled up at any age, so that an outage costs no report, and it cannot tell a slow handover from one. A later run of `starved` passed, with a worst 10 s of 0.4 s. `upgrade` was not run again.
+`Overdue` now refuses rows that have waited over 2.6 s, if over 2,000 wait behind them. A smaller pile is no overload, and a refusal would make the Java client drop what it holds.
+Nor is anything refused after a gap of over 4 s, when senders are already resending older reports. `aSlowHandoverSavesNothingLate` failed without this.
+
+It stays open for those two cases, and since no slow handover was provoked on real processes. `harbor-watch faults starved` passed before and after, and `upgrade` was not run.

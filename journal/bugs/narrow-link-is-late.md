@@ -7,4 +7,6 @@
 
 See [narrow links](../narrow-links.md), and run `harbor-watch faults narrow-links`.
 
-In a later run on six shared cores the case passed, but readers tied to a node had 4.3 to 5.2 s in their worst 10 s. The test narrows the links further, since the simulation is in time at 77%. No fix was tried.
+In a later run on six shared cores the case passed, but readers tied to a node had 4.3 to 5.2 s in their worst 10 s. The test narrows the links further, since the simulation is in time at 77%. Most of its late reports had no answer within 5 s, and were sent again with no deadline.
+
+A leader now [keeps waiting for a follower that slips](../passing-queues.md#brought-back), which does not cure that. The latest real run, on a busy machine, had 3.4 s in its worst 10 s.

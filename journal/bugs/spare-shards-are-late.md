@@ -1,11 +1,13 @@
 # With spare shards, an overload delays accepted reports by 4 s
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: a review of the records
 - Test: `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp`
 
 See [spare shards](../spare-shards.md). They are off by default.
 
-The worst seconds were those in which cells moved. The test shows one likely cause: a report that queued at a cell's old owner is taken at any age by the new one, unless the old one was thinning.
-Giving all such reports 2.6 s was tried. The router cannot tell a queue from a pause, so the cluster's simulation then refused reports with no overload, and it was undone.
+The worst seconds were those in which cells moved. A report that queued at a cell's old owner was taken at any age by the new one, unless the old one was thinning. A trace of `faults whole-brief` showed such rows waiting 3.4 s.
+Giving all of them 2.6 s failed, since the simulation then refused reports after mere pauses. The router now does so only if the old owner answered other requests throughout the wait.
+
+Only the test confirms this. The overload with spare shards was not run again.

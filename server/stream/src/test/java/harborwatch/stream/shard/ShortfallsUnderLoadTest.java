@@ -87,6 +87,28 @@ class ShortfallsUnderLoadTest {
     }
 
     @Test
+    @KnownBug("loaded-handover-is-late")
+    void norDoesASlowerHandover() {
+        Feed coast = settled(5_000);
+
+        rig.takeOverAfter(4_400);
+        rig.run(5_600);
+
+        assertInTime(coast);
+    }
+
+    @Test
+    @KnownBug("shared-disk-stall-is-late")
+    void norDoesALongerStall() {
+        Feed coast = settled(5_000);
+
+        rig.stallLog(4_400);
+        rig.run(10_000);
+
+        assertInTime(coast);
+    }
+
+    @Test
     void whatWaitedThroughALongerOutageIsNotRefused() {
         Feed coast = settled(100);
         rig.pause(4_500);
