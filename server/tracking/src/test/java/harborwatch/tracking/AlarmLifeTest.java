@@ -493,6 +493,57 @@ class AlarmLifeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2,40,5", "2,60,5", "5,40,3", "5,40,5", "5,60,5"})
+    void aBoatThatStoodByAndGoesToTheWreckDoesNotTakeTheAlarm(int scanS, double offM, double speedMps) {
+        for (int seed = 0; seed < 10; seed++) {
+            desk = new Desk();
+            random = new Random(seed * 7919L);
+            int startS = 55 + seed % 5;
+            desk.play(0, 200, second -> {
+                if (second % scanS == 0 && second < 60) {
+                    plot(0, 0);
+                    desk.signal(second == 30 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+                if (second % scanS == 0) {
+                    plot(Math.clamp(offM - speedMps * (second - startS), 0, offM) + 4 * Math.max(0, second - 130), 0);
+                }
+            });
+
+            assertThat(desk.alarms()).as("seed %d", seed).singleElement().matches(row -> desk.missM(row, 0, 0) < 100);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,20", "0,70", "3,20", "3,70"})
+    void aLoneCasualtyThatOnlyRadarSeesKeepsItsTrackThroughAnOutage(double speedMps, int downS) {
+        IntConsumer radar = second -> {
+            plot(speedMps * second, 0);
+            desk.signal(second == 30 ? Emergency.DISTRESS : Emergency.NONE);
+        };
+        desk.play(0, 60, radar);
+        desk.failOver(1_000L * downS);
+        desk.play(60 + downS, 200, radar);
+
+        assertThat(desk.alarms())
+                .isEqualTo(desk.liveRows())
+                .singleElement()
+                .matches(row -> desk.missM(row, 199 * speedMps, 0) < 40);
+    }
+
+    @Test
+    void aBoatThatHasComeToTheWreckInAnOutageDoesNotTakeTheAlarm() {
+        desk.play(0, 60, second -> {
+            plot(600 - 5 * second, 0);
+            plot(0, 0);
+            desk.signal(second == 30 ? Emergency.DISTRESS : Emergency.NONE);
+        });
+        desk.failOver(70_000);
+        desk.play(130, 260, second -> plot(3 * Math.max(0, second - 160), 0));
+
+        assertThat(desk.alarms()).singleElement().matches(row -> desk.missM(row, 0, 0) < 40);
+    }
+
     private void assertAlarmOutlastsASplit(double lengthM) {
         for (int seed = 0; seed < 40; seed++) {
             desk = new Desk();

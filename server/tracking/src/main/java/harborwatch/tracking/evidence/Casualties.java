@@ -37,7 +37,8 @@ public final class Casualties {
             return false;
         }
         long patienceMs = track.overdueMs() + (long) (GAPS_TO_LOSE * track.usualGapMs);
-        return timeMs - track.timeMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
+        long excusedMs = track.wasAloneInOutage ? track.downtimeMs : 0;
+        return timeMs - track.timeMs - excusedMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
     }
 
     /**

@@ -37,6 +37,7 @@ public final class Company {
     private static final int SCANS_TOGETHER = 3;
     private static final long SAME_SCAN_MS = 500;
     private static final double KEEPS_STATION_S = 30;
+    private static final double UNDER_WAY_MPS = 0.5;
     /** A casualty that is heard for this long after its companion was last seen is alone. */
     private static final long ALONE_MS = 30_000;
 
@@ -114,12 +115,16 @@ public final class Company {
         }
     }
 
-    /** Null for a boat that can soon be at the casualty's own place. */
+    /** Null for a boat that can soon be at the casualty's own place. One that stands by a casualty at rest goes there as she sinks. */
     private @Nullable Measurement stationOf(Track boat, Track casualty) {
         Measurement way = new Pair(tracks).of(casualty, boat).gap;
         Gaussian hers = SteadyCourse.of(casualty, tracks);
         Gaussian its = SteadyCourse.of(boat, tracks);
-        return Math.hypot(hers.u - its.u, hers.v - its.v) * KEEPS_STATION_S < way.length() ? way : null;
+        return Math.hypot(hers.u, hers.v) > UNDER_WAY_MPS
+                        && tracks.filters.stillness(casualty) < 0.5
+                        && Math.hypot(hers.u - its.u, hers.v - its.v) * KEEPS_STATION_S < way.length()
+                ? way
+                : null;
     }
 
     private @Nullable Track nearestCompanion(Track casualty) {

@@ -411,6 +411,7 @@ public final class Lifecycle {
         });
         tracing.inDoubt().forEach(changes::doubtId);
         tracing.noteRivalsOfTheEnded();
+        tracing.excuseLoneCasualties();
         lost.forEach(this::giveUp);
         // Reviews take a second to come round, and a name that has coasted so far may lie on another ship.
         tracks.forEach(track -> {

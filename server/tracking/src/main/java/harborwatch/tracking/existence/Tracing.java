@@ -39,6 +39,9 @@ public final class Tracing {
 
     private static final double FAST_SHIP_MPS = 15;
 
+    /** In a longer downtime, a boat that was not known at all can have reached a casualty. */
+    private static final long STRANGERS_COME_MS = 180_000;
+
     private final Tracks tracks;
     private final AwakeClock clock;
     private final Position place = new Position();
@@ -91,6 +94,23 @@ public final class Tracing {
                 Removal removal = Objects.requireNonNull(track.removal);
                 track.wasAloneInOutage = removal.survivorId == 0 && !rivals.mayMeet(track);
                 removal.roll = new Roll();
+            }
+        }
+    }
+
+    /** A downtime is no silence of a casualty that scans were seeing, unless a boat can have come to her place. Call it as {@link #inDoubt}. */
+    void excuseLoneCasualties() {
+        var casualties = new ArrayList<Track>();
+        tracks.forEach(track -> {
+            if (track.isInDistress() && !track.isGhost() && !track.isFlying() && track.isSeenAt(track.timeMs)) {
+                casualties.add(track);
+            }
+        });
+        if (!casualties.isEmpty()) {
+            var rivals = new Rivals(tracks, clock.nowMs());
+            for (Track track : casualties) {
+                track.wasAloneInOutage =
+                        !track.hasCompany && track.downtimeMs < STRANGERS_COME_MS && !rivals.reach(track);
             }
         }
     }

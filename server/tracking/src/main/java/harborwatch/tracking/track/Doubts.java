@@ -41,7 +41,7 @@ public abstract sealed class Doubts extends Fitting permits Custody {
     /** Until when its reports keep it on the screen; see {@code Steadiness}. */
     public long vouchedUntilAwakeMs;
 
-    /** It was suppressed and under way in an outage, and no other ship could come where it could; see {@code Dormancy}. */
+    /** It was suppressed or in distress in an outage, and no other ship could take its place; see {@code Dormancy} and {@code Casualties}. */
     public boolean wasAloneInOutage;
 
     /** Its row says that it is dormant; see {@code Dormancy}. */
