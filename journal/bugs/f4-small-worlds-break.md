@@ -32,3 +32,6 @@ Counting the errors of rough plots when a nameless track lies beside a named shi
 
 Of 60 absent or misplaced craft from seed 770001, three were aircraft heard by two receivers, of which one cuts its times to whole seconds. The true one's clock then seems to be ahead. Counting the other for less
 when clocks are anchored, and learning no clock against its fixes, took 2,000 worlds from 90 broken to 91. It was not kept.
+
+Six of seven misplaced named aircraft from seed 2100001 lay along their course, as a wrong clock puts them. Anchoring clocks before they have settled took 1,500 worlds from 79 broken to 78, but doubles from 8 to 10.
+Taking a flight's only receiver to keep true time gave 78. Neither was kept.

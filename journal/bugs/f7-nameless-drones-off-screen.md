@@ -13,3 +13,5 @@ Letting the agile model turn 60% harder took drones from 96.5% to 96.6% in two s
 
 They were also live for only 82 to 85% of the time, in part because `Suspicion` took a ship beneath for a rival. Two settled tracks that cross are no longer rivals, which gave 3 to 4 points on two sets of seeds, with no more
 doubles (`SmallCraftTest.dronesThatCrossAnchoragesAreMostlyLive`).
+
+Expecting a nameless track of 12 to 40 m/s to hold its course for 8 s, and not 30, took six small storms from 97.4% to 97.3%. It was not kept.

@@ -14,4 +14,6 @@ other quirk in the sensor it is 96.9% within 50 m. One radar with no transponder
 Ships that lie [within one resolution cell](ships-in-one-resolution-cell.md) are another matter.
 
 A calmer filter was tried, which expects a course to hold for 150 s and not 30. In eight runs of `one-radar` it took the screen from 95.7% to 96.1%, and on the real radar from 91.4% to 91.9%, with no long double.
-But boats that turn sharply were off the screen nearly three times as long, and `skies` and `worlds` were a little worse. It was not kept. Left to try: the same for slow tracks only.
+But boats that turn sharply were off the screen nearly three times as long, and `skies` and `worlds` were a little worse. It was not kept.
+
+The calmer filter was then tried below 7 m/s only. Six runs of `one-radar` went from 96.65% to 96.82%, and the real radar from 87.6% live to 88.3%, but 1,500 small worlds had 9 long doubles against 8. It was not kept.
