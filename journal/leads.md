@@ -24,6 +24,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 ## Seen, but not yet traced
 
+- After 40 simulated outages of 36 s, four named tracks went 1 to 4 km off on their own late fixes, probably wild ones. In the two that were read, the name then passed to a new id.
 - With a heap of 1 GB or less, a node near its limit of tracks ran out of memory in 2 runs of 4.
 - Power cuts amid `add` or `drain` left `abandoned/` folders, though nothing was lost.
 - Beside 200 readers of snapshots, a steady sender got 429 for two posts in five, under 0.7.0 too.

@@ -6,5 +6,4 @@
 - Test: `BacklogTest.noNamedShipDartsOffAfterAnOutage`
 
 While she waits for her fix, her own plots begin a nameless track. Until the two are merged, that one takes her plots, and hers is free to take clutter. In 20 runs
-of 1,500 objects that happened 9 times, against 3 before [she waited after these outages too](early-backlog-leads-named-ship-off.md). No fix was tried. A few named tracks
-in those runs also moved by kilometres with no report, as they did before that change; that was not traced.
+of 1,500 objects that happened 9 times, against 3 before [she waited after these outages too](early-backlog-leads-named-ship-off.md). No fix was tried.

@@ -55,6 +55,9 @@ final class Coast {
     /** If set, every step is a new worker's. */
     boolean forgets;
 
+    /** As between shards that run 0.12.0, for the questions that it passes over. */
+    boolean losesBulletins;
+
     long versionSkip;
 
     /** The others have yet to be added. */
@@ -321,7 +324,9 @@ final class Coast {
             released.forEach((long track) -> committed.remove(track));
             watch.patrol().noteReleased(released.toLongArray());
             watch.patrol().noteArriving(arriving);
-            bulletins.forEach(watch.patrol()::receive);
+            if (!losesBulletins) {
+                bulletins.forEach(watch.patrol()::receive);
+            }
             bulletins.clear();
             tables.follow(changes, successions);
             findings =

@@ -571,6 +571,30 @@ final class RuleAlertsTest {
         assertThat(coast.alerts.size()).isEqualTo(2_500);
     }
 
+    @Test
+    void falseFixesRaiseNothingBesideAShardThatDoesNotAnswer() {
+        hearBrieflyBesideSilentShards(SHIP);
+        assertThat(coast.alerts).isEmpty();
+    }
+
+    @Test
+    @KnownBug("briefly-heard-ship-beside-silent-shard")
+    void butATrueShipIsCalled() {
+        hearBrieflyBesideSilentShards(OTHER);
+        assertThat(coast.alerts).hasSize(1);
+    }
+
+    private void hearBrieflyBesideSilentShards(String identity) {
+        coast.losesBulletins = true;
+        order(zone(0, Cause.ENTER));
+        sailing(2, SHIP, 50_000);
+        Ship brief = coast.ship(0, identity, 0);
+        brief.isUnconfirmed = true;
+        sail(brief, 0, 10);
+        brief.ends();
+        coast.pass(200_000);
+    }
+
     /** The first shard pledges to judge by some orders, and then has a worker that lacks them. */
     private void withhold(Order... all) {
         Edition before = coast.rules[0];

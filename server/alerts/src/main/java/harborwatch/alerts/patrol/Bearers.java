@@ -24,8 +24,8 @@ final class Bearers {
     /** A stray's track ends this long after its ship's at most, unless it lies at anchor. */
     private static final long LATELY_MS = 120_000;
 
-    /** If a shard has not answered by then, a repeated alert is better than none. */
-    private static final long LONGEST_WAIT_MS = 20_000;
+    /** A shard that has not answered by then may have the ship, as it mostly does. One of 0.12.0 never answers. */
+    private static final long LONGEST_WAIT_MS = LATELY_MS;
 
     private record Inquiry(long sinceMs, Set<Integer> deniedBy, List<Consumer<Boolean>> askers) {}
 
@@ -87,10 +87,10 @@ final class Bearers {
         askedBy.clear();
         new LinkedHashMap<>(inquiries).forEach((identity, inquiry) -> {
             boolean isHere = borne.contains(identity.longValue());
-            if (isHere
-                    || inquiry.deniedBy.containsAll(otherShards)
-                    || Math.abs(nowMs - inquiry.sinceMs) > LONGEST_WAIT_MS) {
-                answer(identity, isHere);
+            if (isHere || Math.abs(nowMs - inquiry.sinceMs) > LONGEST_WAIT_MS) {
+                answer(identity, true);
+            } else if (inquiry.deniedBy.containsAll(otherShards)) {
+                answer(identity, false);
             } else {
                 otherShards.forEach(shard -> bulletinTo.apply(shard).sought.putLong(identity));
             }

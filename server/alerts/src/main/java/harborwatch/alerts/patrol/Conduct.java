@@ -140,8 +140,12 @@ final class Conduct {
     private @Nullable Hold holdOnShape(Contact contact, Rule rule, Bearing bearing) {
         Hold hold = contact.hold(rule.key(), 0);
         if (hold != null && hold.shape != bearing.zone.shape().print()) {
-            holds.drop(contact, hold, false);
-            return null;
+            if (bearing.wasClearlyBeside()) {
+                holds.drop(contact, hold, false);
+                return null;
+            }
+            hold.shape = bearing.zone.shape().print();
+            holds.touch(contact);
         }
         return hold;
     }

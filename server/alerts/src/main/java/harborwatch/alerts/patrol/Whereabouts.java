@@ -86,6 +86,13 @@ final class Whereabouts {
                     && zone.shape().depthM(last()) >= 0;
         }
 
+        /** At its last update, or if it has had none. */
+        boolean wasClearlyBeside() {
+            return !hasLast
+                    || zone.shape().depthM(last()) < -pose.marginM()
+                    || Math.abs(zone.shape().beyondM(lastAltM)) > CLEAR_HEIGHT_M;
+        }
+
         int crossings(Schedule hours) {
             return legIn(hours)
                     .map(leg -> zone.shape().crossings(leg.from(), leg.to()))

@@ -393,6 +393,31 @@ final class EvidenceTest {
         assertAlerts(0, 0);
     }
 
+    @Test
+    void aShipJustOverTheEdgeOfAZoneThatIsRedrawnStillLeavesIt() {
+        lookout.order(zone(circle(100, 1e6), rule(Cause.EXIT, Schedule.ALWAYS, Map.of())));
+        lookout.runUntil(24, 2, second -> ship.eastM = 5 * second);
+        lookout.order(zone(circle(101, 1e6), rule(Cause.EXIT, Schedule.ALWAYS, Map.of())));
+        lookout.runUntil(60, 2, second -> ship.eastM = 5 * second);
+
+        assertAlerts(1, 0);
+    }
+
+    @Test
+    @KnownBug("trimmed-zone-forgets-earlier-passage")
+    void aPassageBeforeItsZoneWasTrimmedIsCalled() {
+        orderASmallCircle(Map.of());
+        ship.eastM = -300;
+        ship.northM = 70;
+        lookout.runUntil(0, 180, _ -> {});
+        lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
+        lookout.idleAt(100);
+        ship.eastM = 1_500;
+        lookout.runUntil(180, 180, _ -> {});
+
+        assertAlerts(1, 0);
+    }
+
     private void passAsAZoneIsEnlarged(int northM, int redrawnS, Runnable then) {
         lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
         ship.eastM = -300;

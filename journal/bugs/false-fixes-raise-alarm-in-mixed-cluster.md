@@ -1,0 +1,8 @@
+# Beside a node of 0.12.0, a few false fixes raised a zone's alarm
+
+- State: fixed
+- Kind: rules
+- Found by: an independent test of the fixes of the rules
+- Test: `RuleAlertsTest.falseFixesRaiseNothingBesideAShardThatDoesNotAnswer`
+
+It came with the fix for [briefly heard ships](briefly-heard-ship-is-not-judged.md), which took 20 s of silence for a denial. Such a track is now judged only once every shard has denied it.
