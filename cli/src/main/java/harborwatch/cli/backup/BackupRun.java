@@ -95,7 +95,7 @@ final class BackupRun {
                 items.stream().filter(item -> !later.contains(item.id())).toList(),
                 gaps,
                 items.stream().filter(item -> later.contains(item.id())).toList(),
-                now.lineage() == null ? null : now.lineage().version());
+                now.lineage());
         folder.save(manifest);
         return new Outcome(manifest, missed, damaged, outlived, lostRows);
     }
@@ -205,15 +205,15 @@ final class BackupRun {
 
     /** Whether the cluster has gone on from older tables than the last run saw. */
     private boolean isRewound() {
-        return before.registryVersion() != null
+        return before.lineage() != null
                 && now.lineage() != null
-                && !now.lineage().includes(before.registryVersion());
+                && !now.lineage().includes(before.lineage().version());
     }
 
     private long lastVersionSeen() {
-        return before.registryVersion() == null || now.lineage() == null
+        return before.lineage() == null || now.lineage() == null
                 ? Long.MAX_VALUE
-                : now.lineage().lastBefore(before.registryVersion());
+                : now.lineage().lastSharedWith(before.lineage());
     }
 
     /** All that can be told of a version that is damaged. */

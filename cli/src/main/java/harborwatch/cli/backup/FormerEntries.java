@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earlier the versions as of the time {@code earlierAt}
  * @param isRewound whether the registry has lost changes since then. If not, what is gone from it was deleted on purpose.
- * @param seenVersion the registry's later versions all came since then; the highest number if that is unknown
+ * @param seenVersion the last of the registry's versions that they stem from; the highest number if that is unknown
  */
 record FormerEntries(
         BackupFolder folder,

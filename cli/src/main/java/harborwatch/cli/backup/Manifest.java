@@ -1,5 +1,6 @@
 package harborwatch.cli.backup;
 
+import harborwatch.control.state.Leaps;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param completeFrom no observation from this time on had expired when the first backup was begun
  * @param items an id can have several versions, if none holds all of another
  * @param laterItems those that an earlier release could not restore, and so must not see
- * @param registryVersion that of the cluster's tables when they were listed, which releases up to 0.12.0 do not note
+ * @param lineage that of the cluster's tables when they were listed, which releases up to 0.12.0 do not note
  */
 record Manifest(
         int format,
@@ -29,7 +30,7 @@ record Manifest(
         List<BackupItem> items,
         Gaps gaps,
         List<BackupItem> laterItems,
-        @Nullable Long registryVersion) {
+        Leaps.@Nullable Lineage lineage) {
     /** What is saved is dated at most this long before, if it is forwarded across a takeover. */
     static final long LATEST_MS = Verdict.LATE_AFTER_MS + 5_000;
 

@@ -160,6 +160,19 @@ final class BackupRunTest {
     }
 
     @Test
+    void nothingIsLeftOutWhenTheRightDiskComesBackAfterAnOldOne() throws Exception {
+        edit(Tables.LEVELS, Map.of("cluster", "3"));
+        ClusterState oldDisk = registry;
+        Map<String, String> live = edit("orders", Map.of("zone", "live"));
+        ClusterState rightDisk = registry;
+        registry = new Leaps(oldDisk).to(200);
+        run(table("orders", Map.of()));
+        registry = new Leaps(rightDisk).to(300);
+
+        assertThat(rowsAfterRun("orders", live)).isEqualTo(live);
+    }
+
+    @Test
     void aSecondAndDeeperRewindBringsBackNoOlderRow() throws Exception {
         ClusterState oldest = registry;
         ClusterState older = new Leaps(oldest).to(100);

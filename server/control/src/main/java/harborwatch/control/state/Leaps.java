@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Where a state's version has leapt. Each history that goes on from an old disk begins with a leap of its own, so these tell
@@ -42,10 +43,12 @@ public record Leaps(ClusterState state) {
             return earlier <= (next == null ? version : next.getValue());
         }
 
-        /** Every version after this one came after the other was read, whichever history that was of. */
-        public long lastBefore(long other) {
-            Map.Entry<Long, Long> leap = other > version ? startsByEnd.lastEntry() : startsByEnd.higherEntry(other);
-            return leap == null ? other : Math.min(other, leap.getValue());
+        /** The last version that two histories share, or 0. */
+        public long lastSharedWith(Lineage other) {
+            return Stream.of(this, other)
+                    .flatMap(each -> Stream.concat(each.startsByEnd.values().stream(), Stream.of(each.version)))
+                    .filter(end -> includes(end) && other.includes(end))
+                    .reduce(0L, Math::max);
         }
     }
 
