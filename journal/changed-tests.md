@@ -92,3 +92,8 @@ The tracker's `Desk.close` now tells only the area's owner, as a node does. The 
 ## With the fixes of overload
 
 - `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp` now has the worker answer other requests during the wait. Its first set-up cannot be told from a pause, and now asks that the report be kept.
+
+## Further readings
+
+Independent readers found these less strict: the stale name's test checks the wait, and not the name; the late zone's no longer has a worker with no rules; `people.test.ts` has lost a limit of 3 s; `WebhookSenderTest` dropped a case with its rule;
+`HandshakesTest` and `SignInRoomTest` accept a wait for a refusal; and `ControllerTest` asks for unmixed histories, and not for a leap. `OrderJsonTest`'s change is not.

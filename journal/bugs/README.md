@@ -15,17 +15,20 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [adding-archive-deletes-history](adding-archive-deletes-history.md) | Adding an archive deleted at once what `history_hours` was keeping beyond its retention | fixed |
 | [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
 | [backup-floods-audit-log](backup-floods-audit-log.md) | A backup makes a deed for each minute of each shard, and so pushes out the audit log | fixed |
+| [backup-forgets-cancellation-after-rewind](backup-forgets-cancellation-after-rewind.md) | After a start from old disks, the next backup erased cancellations, acknowledgements, deletions and last known positions | fixed |
+| [backup-forgets-deeds](backup-forgets-deeds.md) | Each backup deleted the deeds that the cluster had dropped, though it had the last copy | fixed |
 | [backup-forgets-notes-and-zones-after-rewind](backup-forgets-notes-and-zones-after-rewind.md) | After a cluster went back to old disks, the next backup erased the last copy of zones, notes and closes | fixed |
 | [backup-hides-damage-to-last-copy](backup-hides-damage-to-last-copy.md) | `backup` silently deleted its damaged last copy of what a cluster had lost | fixed |
 | [backup-ignores-zone-put-again-before-finalize](backup-ignores-zone-put-again-before-finalize.md) | Before `finalize`, a zone that is put again after a start from old disks is restored in its superseded form | fixed |
 | [backup-ignores-zone-put-again](backup-ignores-zone-put-again.md) | After a start from old disks, a zone that is put again is still restored in its superseded form | fixed |
+| [backup-omits-live-zones-after-right-disk-returns](backup-omits-live-zones-after-right-disk-returns.md) | After a run against an old disk, backups of the right one left out live zones and lists | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
 | [backup-unrestorable-after-going-back](backup-unrestorable-after-going-back.md) | One backup before `finalize` left a folder that the earlier release could never restore | fixed |
 | [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
 | [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
-| [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | **open** |
+| [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | fixed |
 | [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
 | [damaged-audit-object-reads-as-true](damaged-audit-object-reads-as-true.md) | A damaged or missing object of the audit log was read as true | fixed |
 | [damaged-newer-disk-deleted](damaged-newer-disk-deleted.md) | A newer disk that came back damaged, after the others had gone back in time, had its files deleted | fixed |
@@ -34,17 +37,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [deleted-zone-returns](deleted-zone-returns.md) | A change was made twice across a short cut, and undid a later one | fixed |
 | [distress-hold-stays-behind](distress-hold-stays-behind.md) | The hold of distress stayed where the call began, so the rest of the casualty's way expired | fixed |
 | [drain-deletes-abandoned](drain-deletes-abandoned.md) | Moving a replica off a node deletes what the node had kept in abandoned/ | fixed |
-| [edit-just-after-rewind-restored-older](edit-just-after-rewind-restored-older.md) | What is edited between a start from old disks and the next backup is restored as it was before | **open** |
+| [edit-just-after-rewind-restored-older](edit-just-after-rewind-restored-older.md) | What is edited between a start from old disks and the next backup is restored as it was before | fixed |
 | [ended-track-forgotten-at-restart](ended-track-forgotten-at-restart.md) | After a shard had lost records, a track that had ended on another shard came back if that one had restarted | fixed |
-| [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | **open** |
+| [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | fixed |
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
 | [hold-lacks-way-before-call](hold-lacks-way-before-call.md) | A hold of distress covered only two minutes of the casualty's way before its call | fixed |
 | [hold-misses-backlog-of-trackless-casualty](hold-misses-backlog-of-trackless-casualty.md) | A casualty with no track was held only at its last place, if its positions came in a backlog | fixed |
+| [hold-stops-following-casualty](hold-stops-following-casualty.md) | A hold of distress stopped following its casualty once it was edited, and lacked the casualty's earlier tracks | fixed |
 | [kill-loses-unsaved-deeds](kill-loses-unsaved-deeds.md) | A deed that was done while the controller was away was lost if its node was killed | fixed |
-| [large-state-skips-leap-until-finalize](large-state-skips-leap-until-finalize.md) | Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks | **open** |
+| [large-state-skips-leap-until-finalize](large-state-skips-leap-until-finalize.md) | Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks | fixed |
 | [larger-cluster-spoils-old-archive](larger-cluster-spoils-old-archive.md) | A cluster with more shards wrote into another's archive, and made it unreadable | fixed |
 | [last-known-drops-ships-below-limit](last-known-drops-ships-below-limit.md) | `/v1/last-known` drops ships though there are fewer than 20,000 | fixed |
 | [late-position-resent-after-a-minute](late-position-resent-after-a-minute.md) | A late position that is sent again over a minute later is stored again, under the same `seq` | fixed |
@@ -61,7 +65,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
 | [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | fixed |
 | [once-fast-clock-splices-histories](once-fast-clock-splices-histories.md) | If clocks had ever been fast at a boot, a returning disk was joined unseen to another history, and saved observations vanished | fixed |
-| [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | **open** |
+| [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | fixed |
+| [paused-change-undoes-later-one](paused-change-undoes-later-one.md) | A change that lay in a paused node undid a later, confirmed one | fixed |
 | [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
 | [refusals-only-counted-on-full-disk](refusals-only-counted-on-full-disk.md) | On a nearly full disk a feed's refusals are only counted | fixed |
 | [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster had lost a ship's new name, a restore brought that back even if the old one had been posted again since | fixed |
@@ -80,17 +85,17 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
-| [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | A shard's row may be lost as cells move over narrow links | **open** |
 | [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
-| [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | **open** |
+| [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | fixed |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
+| [saved-never-published-in-overload](saved-never-published-in-overload.md) | In a deep overload, saved reports may never be published | **open** |
 | [saved-report-refused-after-clock-leap](saved-report-refused-after-clock-leap.md) | A report that was saved could be refused as late, if its worker changed while most clocks leapt ahead | fixed |
 | [saved-row-reported-late-by-wrong-clock](saved-row-reported-late-by-wrong-clock.md) | The Java sender reports a saved row as late if its machine's clock is off | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
 | [seq-reused-in-another-cell](seq-reused-in-another-cell.md) | If a sensor gives one `seq` to two different reports, both can be kept | **open** |
 | [shard-added-mid-upgrade-splices-histories](shard-added-mid-upgrade-splices-histories.md) | A shard that is added during an upgrade can lose saved observations after going back to 0.12.0 and to old disks | fixed |
 | [shorter-retention-deletes-deeds-at-once](shorter-retention-deletes-deeds-at-once.md) | One node's shorter retention deleted the archived audit log within a minute | fixed |
-| [slow-boot-before-going-back](slow-boot-before-going-back.md) | A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back | **open** |
+| [slow-boot-before-going-back](slow-boot-before-going-back.md) | A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back | fixed |
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
@@ -110,11 +115,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [acknowledge-ignores-clicks](acknowledge-ignores-clicks.md) | Acknowledge ignores clicks in silence while alerts arrive | fixed |
 | [acknowledged-distress-has-no-row](acknowledged-distress-has-no-row.md) | Behind 200 waiting alerts, an acknowledged distress call has no row | fixed |
 | [acknowledged-storm-hides-new-caller](acknowledged-storm-hides-new-caller.md) | Once a storm of calls is acknowledged, a further caller sounds nothing | fixed |
+| [added-shard-forgets-cancellations](added-shard-forgets-cancellations.md) | The shards of an added node knew no earlier cancellation or close | fixed |
 | [ageless-cancellation-ends-later-call](ageless-cancellation-ends-later-call.md) | A cancellation with no `signal_age_ms` ends a call that is dated up to 5 s after it | fixed |
 | [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
+| [alarm-follows-close-lifeboat-under-way](alarm-follows-close-lifeboat-under-way.md) | If radar first sees a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm can end up away from her | **open** |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
-| [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md) | When a casualty sinks, her alarm can pass to a lifeboat that radar first saw close beside her, and sail away with it | **open** |
+| [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md) | When a casualty sank, her alarm could pass to a lifeboat that radar first saw beside her, and sail away with it | fixed |
+| [alarm-stays-behind-when-companion-goes](alarm-stays-behind-when-companion-goes.md) | A silent casualty under way sailed on without her alarm once the echo of a boat beside her ceased | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
 | [asterix-leaves-out-distress](asterix-leaves-out-distress.md) | Beyond 65,536 tracks, `asterix` may leave out one in distress | fixed |
 | [atak-cancel-after-feed-restart](atak-cancel-after-feed-restart.md) | ATAK's cancellation is lost if it names no sender and the feed has not heard its alert | fixed |
@@ -125,6 +133,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that told of trouble with none of the known words for it reached no officer | fixed |
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-misses-later-namesake](call-misses-later-namesake.md) | A call with no position reaches only the first of two namesakes to appear | fixed |
+| [call-stays-on-calm-namesake](call-stays-on-calm-namesake.md) | A call from a silent shard's ship stayed on a calm namesake some miles off, and a nameless one kept two alerts | fixed |
 | [call-swallowed-after-clock-is-put-back](call-swallowed-after-clock-is-put-back.md) | After a fast clock is put back, its old cancellation hides or ends its new call | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
@@ -174,6 +183,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dsc-expansion-ignored](dsc-expansion-ignored.md) | A boat without AIS is shown up to 2 km from where its DSC alert puts it | fixed |
 | [dsc-expansion-withdraws-another-alert](dsc-expansion-withdraws-another-alert.md) | With two radios on one UDP port, a ship's exact position can wipe out another ship's alert | fixed |
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
+| [duplicate-alert-outlives-close](duplicate-alert-outlives-close.md) | A call that was repeated beside a silent shard stayed an emergency after its alert had been closed | fixed |
 | [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | fixed |
 | [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | fixed |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
@@ -189,15 +199,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
+| [identify-still-ends-other-call](identify-still-ends-other-call.md) | Under a wrong `identify`, a craft could cancel a nameless boat's alarm, or end another's by repeating its own cancellation | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
 | [late-beacon-raises-nothing](late-beacon-raises-nothing.md) | A beacon that reached a feed 16 minutes late raised nothing | fixed |
 | [late-call-ties-casualty-to-far-namesake](late-call-ties-casualty-to-far-namesake.md) | After one late call, a casualty's fresh call goes to a far namesake, which can then cancel it | fixed |
 | [late-cancellation-ends-later-fire-text](late-cancellation-ends-later-fire-text.md) | A late cancellation ends a later text of fire, if a routine text followed that | fixed |
+| [late-copy-ends-call-under-identify](late-copy-ends-call-under-identify.md) | Under a wrong `identify`, a late copy of an old call ended the new one, and an alarm stood though both had cancelled | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
 | [late-feed-distress-waits-for-dead-shard](late-feed-distress-waits-for-dead-shard.md) | While one shard is down, `feed --late` passes on no distress | fixed |
 | [late-feed-falls-behind](late-feed-falls-behind.md) | `feed --late` falls ever further behind a steady stream, and distress waits in its queue | fixed |
 | [late-mayday-loses-position](late-mayday-loses-position.md) | A MAYDAY by satellite has no position, though its ship was heard a minute before | fixed |
+| [late-namesake-misses-unplaced-call](late-namesake-misses-unplaced-call.md) | A call with no position never reached a namesake that appeared under 10 s before the other cancelled | fixed |
 | [later-call-position-dropped](later-call-position-dropped.md) | A casualty's newer, sharper position is confirmed and thrown away | fixed |
 | [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
 | [man-overboard-sails-off-with-ship](man-overboard-sails-off-with-ship.md) | A nameless man overboard 10 m from a ship sails away on her track | fixed |
@@ -208,6 +221,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [mayday-put-at-older-position](mayday-put-at-older-position.md) | A MAYDAY is put at the position that arrived last, and not at the newest | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
+| [mistaken-identify-ends-other-call](mistaken-identify-ends-other-call.md) | While a wrong `identify` joined two callers, the cancellation of one ended the other's call | fixed |
 | [mistaken-identify-keeps-distress](mistaken-identify-keeps-distress.md) | After a mistaken `identify` is put right, the distress alert stays on the wrong boat | fixed |
 | [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
 | [mode-s-manual-distress-ignored](mode-s-manual-distress-ignored.md) | ADS-B version 3's distress that is set off by hand raises no alarm | fixed |
@@ -222,6 +236,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | unavoidable |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
+| [new-call-silent-if-cancellation-is-late](new-call-silent-if-cancellation-is-late.md) | A new call stayed under the old acknowledgement if it overtook the last one's cancellation | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [old-acknowledgement-silences-merged-alert](old-acknowledgement-silences-merged-alert.md) | An acknowledgement of a merged alert silences words of trouble that came after it | fixed |
 | [old-action-covers-new-call](old-action-covers-new-call.md) | An action on an older version ends or silences a new call that has sounded the alert again | fixed |
@@ -236,18 +251,22 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [paused-node-cancels-newer-call](paused-node-cancels-newer-call.md) | A node that wakes from a pause dates a waiting cancellation as new, and ends a later alarm | fixed |
 | [placed-call-marks-far-namesake](placed-call-marks-far-namesake.md) | A call with a position puts a far namesake in distress | fixed |
 | [placed-call-not-listed](placed-call-not-listed.md) | A call is answered `placed`, but no list has its alert for 2 s | fixed |
+| [placed-cancellation-fits-silent-namesake](placed-cancellation-fits-silent-namesake.md) | Beside a silent shard, a cancellation whose position fitted two ships ended a real alarm | fixed |
 | [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md) | An alarm can stay if its cancellation has a position and finds no track | fixed |
 | [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
+| [radar-casualty-doubled-after-outage](radar-casualty-doubled-after-outage.md) | After a short outage, the alarm of a lone casualty that only radar sees stayed on her old track, while she went on as a calm one | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
 | [recovered-call-too-young](recovered-call-too-young.md) | After a feed's restart, a cancelled call in its spool can be raised again with a doubt | fixed |
 | [rejected-alert-blocks-webhook](rejected-alert-blocks-webhook.md) | One post that a webhook always rejected held up all the alerts behind it | fixed |
+| [rejected-alert-stops-recall](rejected-alert-stops-recall.md) | An alert that a webhook always rejects keeps the archived ones from it | fixed |
 | [rejected-distress-starves-at-webhook](rejected-distress-starves-at-webhook.md) | After a webhook rejects one post, its distress is not posted again while other alerts keep changing | fixed |
 | [rejected-distress-still-starves](rejected-distress-still-starves.md) | Distress that has twice shared a rejected post never reaches a webhook while other alerts keep being rejected | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
 | [repeated-note-dropped](repeated-note-dropped.md) | An officer's note gets 200 and is dropped if that officer has used its words before | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
+| [rescue-boat-takes-alarm](rescue-boat-takes-alarm.md) | A boat that stood by a casualty at rest, and went to the wreck as she sank, took the alarm away | fixed |
 | [resend-keeps-alert-fresh](resend-keeps-alert-fresh.md) | Resends of one call keep its alert from going stale | fixed |
 | [resent-fast-cancellation-ends-new-call](resent-fast-cancellation-ends-new-call.md) | A fast sensor's resent cancellation ends a later call from another place | fixed |
 | [restarted-cot-misses-cancellation](restarted-cot-misses-cancellation.md) | If distress ends while `cot` is down, the 911 alert is never cancelled | fixed |
@@ -261,9 +280,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
 | [second-close-not-told-to-other-shards](second-close-not-told-to-other-shards.md) | If two closed calls of one craft have the same time, a repeat of the second can raise it again | fixed |
 | [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
-| [short-text-after-sos-raises-distress](short-text-after-sos-raises-distress.md) | A short safety text that opens with SOS raises distress even if it is no call, as in "SOS LIGHT FOR SALE" | **open** |
+| [short-text-after-sos-raises-distress](short-text-after-sos-raises-distress.md) | A safety text about equipment raised distress, as in "SOS LIGHT FOR SALE" | fixed |
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
+| [silent-shard-lets-namesake-cancel](silent-shard-lets-namesake-cancel.md) | While a shard was silent, or just after a node's pause, a namesake's cancellation ended a real alarm | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
 | [slow-boot-hides-distress-from-webhook](slow-boot-hides-distress-from-webhook.md) | Distress that is raised under a slow clock never reaches a webhook that was down until the next restart | fixed |
 | [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | unavoidable |
@@ -273,6 +293,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [slow-feed-loses-call-after-restart](slow-feed-loses-call-after-restart.md) | A feed with a slow clock that restarts in an outage loses a ship's second MAYDAY | fixed |
 | [slow-feed-placed-call-hidden](slow-feed-placed-call-hidden.md) | A new call with a position raises no alarm if its feed's slow clock dates it before the ship's last cancellation | fixed |
 | [slow-source-call-hidden](slow-source-call-hidden.md) | If a source states its own times and its clock is slow, its new call can be taken for a cancelled one, and its cancellation can miss | fixed |
+| [sos-before-a-name-is-a-call](sos-before-a-name-is-a-call.md) | A safety text of SOS and up to three words raises distress even if it is no call, as in "SOS MARINE SUPPLIES" | unavoidable |
 | [sos-with-is-no-longer-distress](sos-with-is-no-longer-distress.md) | "SOS HULL IS BREACHED" raises only a warning | fixed |
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
@@ -286,10 +307,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
 | [undone-identify-loses-a-casualty](undone-identify-loses-a-casualty.md) | Taking back an `identify` of one casualty as another leaves one of them with no alert | fixed |
 | [undone-merge-leaves-fire-on-wrong-ship](undone-merge-leaves-fire-on-wrong-ship.md) | After a merge is undone, one ship's text of fire stays on the other | fixed |
+| [unplaced-call-leaves-its-ship](unplaced-call-leaves-its-ship.md) | After a silent shard, the alert of a call with no position was moved to a namesake | fixed |
 | [unplaced-call-vanishes](unplaced-call-vanishes.md) | A call with no position that nobody acknowledged vanished after 15 minutes, and left no record | fixed |
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
 | [upgrade-leaves-casualties-without-alerts](upgrade-leaves-casualties-without-alerts.md) | The upgrade from 0.9.0 drops a shard's casualties beyond 1,000, and no alert counts them | fixed |
 | [webhook-distress-waits-behind-storm](webhook-distress-waits-behind-storm.md) | A webhook got new distress only after a whole backlog of cautions | fixed |
+| [webhook-only-from-first-node](webhook-only-from-first-node.md) | If only the first node cannot reach a webhook, nothing reaches it | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
 | [zone-emergencies-hide-distress](zone-emergencies-hide-distress.md) | A zone's emergencies hide a real distress call | fixed |
 
@@ -317,7 +340,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
-| [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | **open** |
+| [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | fixed |
 | [large-change-has-no-body](large-change-has-no-body.md) | The audit log does not say what a change of over 64 KiB changed | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
 | [lost-refresh-ends-session](lost-refresh-ends-session.md) | A person is signed out if the answer to a refresh is lost, and refresh tokens rotate | **open** |
@@ -326,7 +349,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-folder-ca-shuts-out-live-node](old-folder-ca-shuts-out-live-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that shut out a healthy member | fixed |
 | [old-folder-ca-trusts-removed-node](old-folder-ca-trusts-removed-node.md) | `remove` in an old copy of the cluster's folder wrote a `ca.pem` that trusted a removed node's key again | fixed |
 | [one-node-without-provider](one-node-without-provider.md) | If the first node alone cannot reach the provider, disabled people stay signed in | fixed |
-| [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | **open** |
+| [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | fixed |
 | [other-tabs-stay-signed-in](other-tabs-stay-signed-in.md) | Signing out leaves the person's other tabs signed in, and no page says whose name it acts under | fixed |
 | [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
@@ -340,6 +363,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [revoked-token-served-from-queue](revoked-token-served-from-queue.md) | A revoked token's waiting requests still read tracks and write zones | fixed |
 | [secret-in-audit-log](secret-in-audit-log.md) | A secret under a misspelt key, or in a query, goes into the audit log | fixed |
 | [sector-held-without-right](sector-held-without-right.md) | An officer who has signed out, is disabled or has lost a sector's group still holds the sector | fixed |
+| [sign-in-flood-delays-its-own-address](sign-in-flood-delays-its-own-address.md) | A client with no token and over a thousand connections can keep those who share its address from signing in | **open** |
 | [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | fixed |
 | [sign-out-ends-other-sessions](sign-out-ends-other-sessions.md) | With Keycloak, signing out also ends the person's other sessions | fixed |
 | [slow-provider-ends-sessions](slow-provider-ends-sessions.md) | A provider that is slow for a moment signs everyone out, if its refresh tokens rotate | fixed |
@@ -348,12 +372,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [stalled-downloads-hang-node](stalled-downloads-hang-node.md) | Clients with no token could hang or end a node by not reading the console's script | fixed |
 | [stalled-uploads-shut-out-others](stalled-uploads-shut-out-others.md) | One sender's stalled uploads made an idle node refuse every other sender | fixed |
 | [stock-java-trusts-removed-node](stock-java-trusts-removed-node.md) | A Java program with the JDK's own trust manager accepts a removed node's key under the new `ca.pem` | **open** |
+| [stop-of-all-nodes-ends-sessions](stop-of-all-nodes-ends-sessions.md) | An orderly stop of all nodes signed people out, if refresh tokens rotate | fixed |
+| [stranger-blocks-sign-in-behind-proxy](stranger-blocks-sign-in-behind-proxy.md) | Behind a proxy, one client with no token kept people from signing in | fixed |
 | [strangers-block-sign-in](strangers-block-sign-in.md) | A client without a token keeps people from signing in | fixed |
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
 | [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
 | [unknown-key-issues-unlimited-token](unknown-key-issues-unlimited-token.md) | A request for a token with a key that it did not know, such as `bbox`, got an unlimited token | fixed |
-| [unmarked-sign-out-undone-by-vouch](unmarked-sign-out-undone-by-vouch.md) | A vouch for old disks can revive an ended session that has no mark, until its next review | **open** |
+| [unmarked-sign-out-undone-by-vouch](unmarked-sign-out-undone-by-vouch.md) | A vouch for old disks can revive an ended session that has no mark, until its next review | fixed |
 | [vouch-revives-tokens](vouch-revives-tokens.md) | A vouch for old disks can revive revoked tokens and ended sessions | fixed |
 | [wider-playback-leaves-no-deed](wider-playback-leaves-no-deed.md) | After a playback whose `from` is in RFC 3339, an earlier period is read with no deed | fixed |
 | [wrong-secret-passes-unnoticed](wrong-secret-passes-unnoticed.md) | A wrong client secret passes unnoticed, while disabled people stay signed in | fixed |
@@ -402,6 +428,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
 | [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves the picture, though most nodes may be up | unavoidable |
+| [one-list-read-kills-node](one-list-read-kills-node.md) | One read of the watch lists ends a node, for lack of memory | fixed |
 | [one-shape-stops-all-reads](one-shape-stops-all-reads.md) | One request with a spiky shape stops everyone's reads on a node | fixed |
 | [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | fixed |
 | [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
@@ -417,7 +444,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [resting-shard-asked-of-frozen-node](resting-shard-asked-of-frozen-node.md) | After two nodes froze, a reader could wait a second longer for a shard that has no cells | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
-| [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for seconds, reports that waited are saved and published late | **open** |
+| [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for over 4 s, reports that waited are saved and published late | **open** |
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | **open** |
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
@@ -435,7 +462,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [a7-tracker-failure-ends-sound-tracks](a7-tracker-failure-ends-sound-tracks.md) | If a bug makes the tracker fail, sound tracks end and saved observations go to throw-away tracks | fixed |
 | [accurate-radar-shifted-after-restart](accurate-radar-shifted-after-restart.md) | After a restart under overload, an accurate radar was turned by 6.6°, and a quarter of a harbor was shown twice | fixed |
-| [aircraft-over-a-coast-seldom-live](aircraft-over-a-coast-seldom-live.md) | Nameless aircraft over a coast are live for only 82% of the time | **open** |
+| [aircraft-over-a-coast-seldom-live](aircraft-over-a-coast-seldom-live.md) | Nameless aircraft over a coast are live for only 93% of the time | **open** |
 | [anchored-ship-doubted-when-echo-fades](anchored-ship-doubted-when-echo-fades.md) | A ship at anchor turned unconfirmed whenever its echo faded | fixed |
 | [b1-wrong-ship-after-outage](b1-wrong-ship-after-outage.md) | After an outage, a track's id, name and trail carry on with a ship that is well off its course | fixed |
 | [b10-name-passes-between-ships](b10-name-passes-between-ships.md) | After an outage, a named ship's track now and then took a close neighbour's plots | fixed |
@@ -447,21 +474,25 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [berthed-ferry-sails-on](berthed-ferry-sails-on.md) | A ferry that crosses and berths between two fixes is shown under way until the next | fixed |
 | [boarded-ship-keeps-boats-name](boarded-ship-keeps-boats-name.md) | A nameless ship sails on under the name of the boat that boarded it | fixed |
 | [boat-anchoring-near-yacht-vanishes](boat-anchoring-near-yacht-vanishes.md) | A nameless boat vanishes when it anchors near a yacht that sends AIS and gives no echo | fixed |
+| [boat-merged-into-ship-that-states-no-error](boat-merged-into-ship-that-states-no-error.md) | A nameless boat was merged into a ship with no echo up to 400 m away, if her fixes stated no error | fixed |
 | [boats-track-flies-off-with-drone](boats-track-flies-off-with-drone.md) | A boat's track passes to the echo of the drone that followed it, and stays live beside it | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
+| [cell-move-forgets-closed-areas](cell-move-forgets-closed-areas.md) | A ship's id could pass to a neighbour if its cell moved while overload had closed the area | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
 | [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat was shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | fixed |
 | [correction-lost-when-its-boat-cannot-be-traced](correction-lost-when-its-boat-cannot-be-traced.md) | After an outage of over 30 s, an ended nameless boat was shown again if it was off its old course and another ship was near | fixed |
 | [craft-side-by-side-are-one-or-two](craft-side-by-side-are-one-or-two.md) | A craft with no echo hides a nameless one that it was never seen apart from, and a boat that is hoisted aboard can stay on the screen | **open** |
 | [crowd-known-in-part-taken-for-a-knock](crowd-known-in-part-taken-for-a-knock.md) | A sound radar was taken for knocked if its plots of a crowd's named ships were missing, and those of their neighbours were not | fixed |
-| [dark-boat-abeam-stays-unconfirmed](dark-boat-abeam-stays-unconfirmed.md) | A nameless boat is unconfirmed for as long as a ship with no echo keeps station within ten of its plots' errors | **open** |
+| [dark-boat-abeam-stays-unconfirmed](dark-boat-abeam-stays-unconfirmed.md) | Under radars that were known to be aligned, a nameless boat was unconfirmed while a ship with no echo kept station within ten of its plots' errors | fixed |
 | [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
 | [doubles-as-a-node-returns-in-overload](doubles-as-a-node-returns-in-overload.md) | When a killed node returns to an overloaded cluster, a few ships are counted as live twice for over 10 s | fixed |
+| [drone-hides-boat-that-launches-it](drone-hides-boat-that-launches-it.md) | A drone that rose from a nameless boat at rest took that boat's track, and so hid it | fixed |
 | [drone-over-boat-takes-its-track](drone-over-boat-takes-its-track.md) | A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
 | [drone-under-helicopter-merged](drone-under-helicopter-merged.md) | A drone that hovers 170 m below a helicopter is merged with it | fixed |
 | [drone-with-two-heights-live-twice](drone-with-two-heights-live-twice.md) | A drone whose two transponders differ in height by over 100 m is live twice | fixed |
+| [early-backlog-leads-named-ship-off](early-backlog-leads-named-ship-off.md) | After an outage of 30 to 40 s, a named ship's track could follow a neighbour's plots, and then jump back | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby cannot say which ships it lost | **open** |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -480,6 +511,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
 | [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
+| [far-namesake-stays-unconfirmed](far-namesake-stays-unconfirmed.md) | Two ships with one MMSI that reported at the same moments kept going unconfirmed, if they were on different shards | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship was shown twice if its fixes came only by a late relay when a radar first saw it | fixed |
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
@@ -489,26 +521,29 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull under way that every scan splits was shown as two live ships | fixed |
-| [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that most scans split is live twice if it lies at rest or states no size | **open** |
-| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id, name or trail can pass to a neighbour | **open** |
+| [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that most scans split is live twice while it lies at rest or is first seen | **open** |
+| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id can pass to a neighbour, and most nameless ships in busy waters get new ids | **open** |
 | [id-passes-to-neighbour-in-short-outage](id-passes-to-neighbour-in-short-outage.md) | A neighbour that closed in during an outage of under 30 s got a lost ship's id | fixed |
 | [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | fixed |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
-| [large-harbor-misnames-ships](large-harbor-misnames-ships.md) | In a harbor of 20,000 ships, 1.2% of names are wrong, and ids switch 20 times an hour | **open** |
+| [large-harbor-misnames-ships](large-harbor-misnames-ships.md) | In a harbor of 20,000 ships, 0.7% of names are wrong, and ids switch 17 times an hour | **open** |
 | [lifeboat-beside-casualty-has-no-track](lifeboat-beside-casualty-has-no-track.md) | A boat that radar first sees within 80 m of a casualty, such as its lifeboat, can have no track until it draws off | fixed |
+| [lone-dark-boat-abeam-stays-unconfirmed](lone-dark-boat-abeam-stays-unconfirmed.md) | Under one radar that sees at most one named ship, a nameless boat is unconfirmed while a ship with no echo keeps station within ten of its plots' errors | **open** |
 | [long-ship-live-at-antenna-and-middle](long-ship-live-at-antenna-and-middle.md) | A long ship under way can be live both at her antenna and at her middle for over 10 s | fixed |
 | [lost-ships-forgotten-at-second-takeover](lost-ships-forgotten-at-second-takeover.md) | After an outage, an ended boat returned if a shard nearby changed its worker again | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
-| [misaligned-radar-over-few-ships](misaligned-radar-over-few-ships.md) | A radar that is 1.5° off over a few ships on two shards can double one for up to 20 s | **open** |
+| [misaligned-radar-over-few-ships](misaligned-radar-over-few-ships.md) | A radar that was 1.5° off over a few ships could double one for minutes | fixed |
 | [misaligned-radar-taken-for-a-camera](misaligned-radar-taken-for-a-camera.md) | A radar that started degrees off over a crowd could stay unaligned for a minute, and show ships twice | fixed |
 | [mmsi-change-leaves-double](mmsi-change-leaves-double.md) | A ship that changed its MMSI was live twice for a minute | fixed |
 | [moored-ship-dragged-by-shore-echoes](moored-ship-dragged-by-shore-echoes.md) | Rough echoes of the shore dragged a moored ship some hundred metres off | fixed |
 | [name-passes-in-a-radar-shadow](name-passes-in-a-radar-shadow.md) | A ship that goes into a radar's shadow loses its name to a boat 200 m away, until its next fixes | fixed |
-| [named-boat-live-twice](named-boat-live-twice.md) | A small named boat can have two live tracks side by side for over 10 s | **open** |
+| [named-boat-live-twice](named-boat-live-twice.md) | A small named boat could have two live tracks side by side for over 10 s | fixed |
+| [named-ship-takes-clutter-after-outage](named-ship-takes-clutter-after-outage.md) | Just after an outage, a named ship's track can dart 150 m to a false plot for about two seconds | **open** |
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
+| [neighbours-backlog-bends-trail](neighbours-backlog-bends-trail.md) | After a takeover or a short outage, a neighbour's late plots could bend a named ship's straight trail | fixed |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [own-echo-proven-a-second-craft](own-echo-proven-a-second-craft.md) | A drone and its own echo stay live for good once their offset has shrunk | fixed |
 | [pair-doubles-marine-radar](pair-doubles-marine-radar.md) | A redundant pair shows a marine radar's targets twice, unless the radar's clock is right | fixed |
@@ -524,21 +559,23 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
-| [second-track-under-a-lone-radar](second-track-under-a-lone-radar.md) | Under faults, a ship on a shard's edge under one radar can get a second track that is never merged | **open** |
+| [second-track-under-a-lone-radar](second-track-under-a-lone-radar.md) | Under faults, a ship on a shard's edge under one radar could get a second track that was never merged | fixed |
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
 | [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | fixed |
 | [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | **open** |
+| [ship-takes-named-neighbours-echo](ship-takes-named-neighbours-echo.md) | A ship that states no size could keep a named neighbour's echo for its own | fixed |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
-| [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in seventy | **open** |
+| [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
 | [takeover-ends-anchored-ships](takeover-ends-anchored-ships.md) | After a takeover, ships at anchor leave the screen, and some of their tracks end | fixed |
 | [takeover-ends-tracks-of-full-worker](takeover-ends-tracks-of-full-worker.md) | A takeover ends the tracks of anchored ships on a worker that holds over 400,000 | fixed |
 | [takeover-forgets-relays-and-rivals](takeover-forgets-relays-and-rivals.md) | After a takeover, a late relay doubled a nameless ship for as long as it was late, and an ended boat that was still being sought returned | fixed |
+| [takeover-forgets-sensors-links](takeover-forgets-sensors-links.md) | After a takeover, a slow link's reports passed for a backlog, and a late relay's for news | fixed |
 | [takeover-just-after-vouch-undoes-merge](takeover-just-after-vouch-undoes-merge.md) | A takeover within seconds of a vouch could undo a merge across a shard edge | fixed |
 | [takeover-taken-for-an-outage](takeover-taken-for-an-outage.md) | On a quiet shard a takeover is taken for a long outage, and ships at anchor become unconfirmed | fixed |
 | [track-on-two-shards-after-vouch](track-on-two-shards-after-vouch.md) | After a vouch, a track stays on two shards, and its steadily reported ship leaves every screen | fixed |
@@ -546,8 +583,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [two-quick-looks-prove-a-flight](two-quick-looks-prove-a-flight.md) | Two quick looks at each of two objects can prove a flight between them | fixed |
 | [undo-loses-identity](undo-loses-identity.md) | A track that a supervisor had identified and then ended or merged came back from an undo without that identity | fixed |
 | [unfed-flight-stays-live](unfed-flight-stays-live.md) | A nameless aircraft under slow radars can be live twice for over 10 s | fixed |
-| [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | After a deep overload, an object is now and then live twice for over 10 s | **open** |
-| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restart in a storm, a deep overload can show an object twice for over 10 s | **open** |
+| [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | In a deep overload, an object is now and then live twice for over 10 s | **open** |
+| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restarted in a storm, a track that lived on stray plots could double its ship | **open** |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
 
@@ -568,7 +605,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [e5-modest-sender-refused](e5-modest-sender-refused.md) | A sender within an equal share is refused beside another's flood | fixed |
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
-| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | On nodes of two cores, `faults whole-brief` leaves 1.4 to 3.4% of timely reports unsaved, where it allows 1% | **open** |
+| [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With some seeds, or beside other work, `faults whole-brief` leaves more than its 1% of timely reports unsaved | **open** |
 | [expired-rows-keep-worker-overloaded](expired-rows-keep-worker-overloaded.md) | Two expired rows a second keep an idle worker strained, so it refuses another sender's new objects | fixed |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
@@ -576,7 +613,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [late-on-separate-machines](late-on-separate-machines.md) | On separate machines, a storm can take accepted reports over 3 s | **open** |
-| [loaded-handover-is-late](loaded-handover-is-late.md) | Handing over a loaded worker on starved cores delays accepted reports by 3 to 4 s | **open** |
+| [loaded-handover-is-late](loaded-handover-is-late.md) | A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | **open** |
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
@@ -585,12 +622,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past can wait with neither an answer nor a refusal | **open** |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, a report of unknown outcome whose sender names no deadline can stay in doubt for over 3 s | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
-| [site-loss-refuses-reports](site-loss-refuses-reports.md) | Losing a site at the national peak refuses 21 to 36% of reports | **open** |
+| [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site was lost, its successors refused reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
 | [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, an overload delays accepted reports by 4 s | **open** |
-| [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | **open** |
+| [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
-| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | **open** |
+| [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
 
 ## Zones and rules
 
@@ -599,12 +636,15 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [alarms-counted-under-a-caution](alarms-counted-under-a-caution.md) | In a storm of many rules, alarms are counted by an alert that is only a caution | fixed |
 | [alerts-only-counted-below-limits](alerts-only-counted-below-limits.md) | Occurrences get no alert though every stated limit has room | fixed |
 | [anchored-ship-called-dark](anchored-ship-called-dark.md) | Radar noise has ships at anchor called `dark` after 180 s, not 600 | fixed |
-| [briefly-heard-ship-is-not-judged](briefly-heard-ship-is-not-judged.md) | A track that is never confirmed, and ends with fewer than ten updates, raises no alert | **open** |
+| [briefly-heard-ship-beside-silent-shard](briefly-heard-ship-beside-silent-shard.md) | A ship that is heard too briefly to be confirmed raises no alert while a shard runs 0.12.0, or is away for two minutes | **open** |
+| [briefly-heard-ship-is-not-judged](briefly-heard-ship-is-not-judged.md) | A track that is never confirmed, and ends with fewer than ten updates, raises no alert | fixed |
 | [circling-ship-never-loiters](circling-ship-never-loiters.md) | A ship that circles 350 m from one place never raises `loiter`, whose limit is 500 m | fixed |
 | [confirmed-zone-goes-unjudged](confirmed-zone-goes-unjudged.md) | After a takeover, ships cross a confirmed zone's line and raise no alert | fixed |
 | [cross-ignores-height](cross-ignores-height.md) | An airliner at 10,000 m sets off a line that ends at 100 m | fixed |
 | [crossing-lost-while-unconfirmed](crossing-lost-while-unconfirmed.md) | A crossing raises nothing if its track changes shard or worker while unconfirmed | fixed |
 | [crossing-missed-after-outage](crossing-missed-after-outage.md) | A ship that leaves a port and crosses a line during an outage raises no `cross` alert | fixed |
+| [crowded-rules-are-accepted](crowded-rules-are-accepted.md) | Zones that could never all judge one place were accepted | fixed |
+| [crowded-rules-do-not-judge](crowded-rules-do-not-judge.md) | Over 10,000 rules on one track, 200 about pairs, or a million on a shard can still be put in some ways, and those beyond do not judge it | **open** |
 | [dark-ship-crosses-narrow-zone-uncalled](dark-ship-crosses-narrow-zone-uncalled.md) | A ship that is already dark crosses a narrow zone and raises nothing | fixed |
 | [dead-radar-alert-crowded-out](dead-radar-alert-crowded-out.md) | A dead radar's alert closes as if it had recovered, once 500 sensors with earlier names are silent | fixed |
 | [descending-aircraft-warned-late](descending-aircraft-warned-late.md) | An aircraft that descends into another gets 15 s of warning, whatever `tcpa_s` is | fixed |
@@ -613,28 +653,34 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [except-ignores-imo](except-ignores-imo.md) | `except` accepts an `imo:` identity and ignores it | fixed |
 | [exception-before-finalize-ends-alerts](exception-before-finalize-ends-alerts.md) | Before `finalize`, a new exception ends all its rule's alerts | fixed |
 | [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
+| [false-fixes-raise-alarm-in-mixed-cluster](false-fixes-raise-alarm-in-mixed-cluster.md) | Beside a node of 0.12.0, a few false fixes raised a zone's alarm | fixed |
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
+| [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | If none of a shard's living replicas can get a confirmed list, redrawn zone or rule about pairs or silence for two minutes, it judges without it | **open** |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
+| [many-ended-ways-wait-in-memory](many-ended-ways-wait-in-memory.md) | If thousands of tracks end in one step while they wait for the rules, and the worker fails in the next few, some raise no alert | **open** |
 | [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
 | [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | fixed |
-| [passage-before-a-zone-was-redrawn-raises](passage-before-a-zone-was-redrawn-raises.md) | A ship that passed a place between two reports is called by a zone that was enlarged over it after it had left | **open** |
+| [passage-before-a-zone-was-redrawn-raises](passage-before-a-zone-was-redrawn-raises.md) | A ship that passed a place between two reports is called by a zone that was enlarged over it after it had left | fixed |
 | [passage-before-schedule-raises](passage-before-schedule-raises.md) | A ship that passed a zone before its schedule began is called for entering it | fixed |
 | [passing-boat-called-loitering](passing-boat-called-loitering.md) | A boat that passes under a noisy radar, or alters course, is called for loitering | fixed |
+| [redraw-loses-crossing-under-way](redraw-loses-crossing-under-way.md) | Any redrawing of a zone lost the `cross` or `exit` of a ship that was just over its edge | fixed |
+| [redrawn-zone-after-takeover](redrawn-zone-after-takeover.md) | After a change of worker, a zone that was just enlarged or put can call a ship that passed there shortly before | **open** |
 | [slow-drag-alarm-goes-inactive](slow-drag-alarm-goes-inactive.md) | The alarm for a slowly dragging ship goes inactive while she drags on | fixed |
 | [slow-drag-ends-and-repeats](slow-drag-ends-and-repeats.md) | The alarm of a ship that drags at under a knot ends after a minute, and is raised again and again | fixed |
 | [slow-node-keeps-workers-without-zones](slow-node-keeps-workers-without-zones.md) | A node that cannot get a confirmed zone keeps its workers, which judge without it after two minutes | fixed |
 | [spoof-ends-without-agreement](spoof-ends-without-agreement.md) | A `spoof` alert can end though its transponder has not agreed with its echo again | fixed |
 | [swinging-ship-drags-without-alarm](swinging-ship-drags-without-alarm.md) | A ship that swings at anchor and then drags raises no alarm | fixed |
-| [takeover-loses-way-of-ended-track](takeover-loses-way-of-ended-track.md) | If a track ends while its updates wait for the rules, and its shard then changes worker, they raise no alert | **open** |
+| [takeover-loses-way-of-ended-track](takeover-loses-way-of-ended-track.md) | If a track ends while its updates wait for the rules, and its shard then changes worker, they raise no alert | fixed |
 | [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | fixed |
+| [trimmed-zone-forgets-earlier-passage](trimmed-zone-forgets-earlier-passage.md) | A ship that passed through a zone between two reports raises nothing if that part is trimmed away before the second | **open** |
 | [turn-between-reports-is-not-foreseen](turn-between-reports-is-not-foreseen.md) | `collision` cannot foresee a turn that a ship begins after its last report | unavoidable |
 | [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship in a steady turn | fixed |
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
 | [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
 | [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
-| [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | **open** |
+| [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | fixed |
 
 ## Reads
 
@@ -664,17 +710,19 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-says-live-when-far-behind](console-says-live-when-far-behind.md) | On a slow tunnel the console falls half a minute behind, and says LIVE | fixed |
 | [console-speaks-to-programs](console-speaks-to-programs.md) | Officers got the nodes' advice to programs, and some notes and fields misled them | fixed |
 | [corrections-out-of-sight](corrections-out-of-sight.md) | New refusals and Undo buttons appeared out of sight, and the next supervisor inherited them | fixed |
+| [crossing-lost-if-track-changes-before-next-report](crossing-lost-if-track-changes-before-next-report.md) | Playback, passages and incidents missed a ship that was in the area between two reports, if she left the screens or called before the next | fixed |
 | [crowded-span-of-alerts-is-refused](crowded-span-of-alerts-is-refused.md) | The alerts of a past moment cannot be listed if over 50,000 were open then | fixed |
 | [cut-off-node-raises-wrong-alerts](cut-off-node-raises-wrong-alerts.md) | A node that was cut off raised SensorSilent for working sensors, and no alert named it | fixed |
 | [cut-playback-page-shows-other-time](cut-playback-page-shows-other-time.md) | A page of playback that was cut short gave tracks as they were after it | fixed |
 | [ended-track-leads-nowhere](ended-track-leads-nowhere.md) | An ended track's panel did not point to the ship's new track, and search did not say in words which had ended | fixed |
 | [ended-track-returns-from-old-transfer](ended-track-returns-from-old-transfer.md) | An ended track could return to views when the shard that it had left came back from an outage | fixed |
-| [expired-merge-reads-as-end](expired-merge-reads-as-end.md) | A held track whose merge has expired is given as ended, at its last kept position | **open** |
+| [expired-merge-reads-as-end](expired-merge-reads-as-end.md) | A held track whose merge has expired is given as ended, at its last kept position | fixed |
 | [export-holds-padded-area](export-holds-padded-area.md) | An export held the padded area that was loaded, and not the screen | fixed |
 | [export-misses-crossing-ship](export-misses-crossing-ship.md) | Exports and playback missed a ship that crossed the area between two reports | fixed |
 | [exports-differ-for-slow-reporters](exports-differ-for-slow-reporters.md) | Exports and incidents differ from the screen for ships that report every few minutes | fixed |
 | [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
+| [former-names-are-bounded](former-names-are-bounded.md) | Playback lacks the oldest names of the most renamed craft once the cluster has about 150,000 former names | **open** |
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
 | [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gives 404, and search can miss its ship | fixed |
 | [holds-go-by-level-at-start](holds-go-by-level-at-start.md) | Until a restart, holds and the list of sensors went by the level that the cluster had when the node started | fixed |
@@ -682,27 +730,36 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
 | [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | fixed |
 | [incident-lacks-late-positions](incident-lacks-late-positions.md) | An incident lacked the satellite positions that arrived after its period | fixed |
+| [incident-lacks-mayday-that-drifted-away](incident-lacks-mayday-that-drifted-away.md) | An incident lost a call once its caller had given a position outside the area | fixed |
+| [incident-lacks-old-removed-note](incident-lacks-old-removed-note.md) | An incident lacks a note that was written over a day before its period and has been removed since | **open** |
+| [incident-lacks-removed-note](incident-lacks-removed-note.md) | An incident lacked a note that was removed later, if its ship had it from an earlier track or for over 12 hours | fixed |
+| [incident-lists-a-note-twice](incident-lists-a-note-twice.md) | An incident listed a note twice after merges | fixed |
+| [incident-omits-correction-after-kill](incident-omits-correction-after-kill.md) | A confirmed correction was missing from an incident, with no gap, if its node was killed just after the answer | fixed |
 | [incident-refused-by-far-alerts](incident-refused-by-far-alerts.md) | No incident could be exported for a time at which 50,000 alerts were open anywhere | fixed |
 | [kill-breaks-audit-for-the-day](kill-breaks-audit-for-the-day.md) | A node that was killed while it archived deeds left that day's audit log unreadable | fixed |
+| [large-listing-ends-early](large-listing-ends-early.md) | On a very busy machine, a listing of 256 MiB of zones can break off | **open** |
 | [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
 | [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
 | [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
-| [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | **open** |
+| [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | fixed |
+| [names-stale-on-slow-node](names-stale-on-slow-node.md) | A node that takes over 2.5 s to fetch a change, or has `serve_in_minority`, can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
+| [note-repeated-after-merge](note-repeated-after-merge.md) | A note that is resent over a minute later is kept twice if its alert has been merged | **open** |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
-| [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | **open** |
+| [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
+| [passages-list-ship-that-export-omits](passages-list-ship-that-export-omits.md) | *Who was here?* listed a ship that had left on her way to her next report | fixed |
 | [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | fixed |
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
-| [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | **open** |
+| [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | fixed |
 | [playback-ghost-after-handoff](playback-ghost-after-handoff.md) | Playback showed a track in a box that it had left minutes before, if it had changed shard there | fixed |
 | [playback-ghosts-after-gap-in-restore](playback-ghosts-after-gap-in-restore.md) | After a restore with a gap, ships that had left the screens in it were played back as live after it | fixed |
 | [playback-ghosts-in-upgraded-restored-cluster](playback-ghosts-in-upgraded-restored-cluster.md) | A cluster that 0.6.0 had restored played the backup's ships back as shown after the backup | fixed |
@@ -752,19 +809,25 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [acknowledge-lost-when-row-moves-in-press](acknowledge-lost-when-row-moves-in-press.md) | A click is lost in silence if its row moves during the press | fixed |
 | [alert-list-opens-at-its-end](alert-list-opens-at-its-end.md) | With over 200 alerts waiting, the list opens at its last row, and jumps back there | fixed |
 | [alert-log-lacks-close-and-shelving](alert-log-lacks-close-and-shelving.md) | An alert's open log lacks a colleague's close, and shelving leaves no line | fixed |
 | [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
 | [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changed the console's buttons only after a reload | fixed |
 | [closed-call-shown-as-cancelled](closed-call-shown-as-cancelled.md) | An open log said that a call was cancelled when a colleague had only closed it | fixed |
+| [console-export-denies-gap](console-export-denies-gap.md) | After a restore, the console's export said that all observations were kept | fixed |
 | [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
 | [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opened in playback with no name | fixed |
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
+| [import-and-sector-undo-colleague](import-and-sector-undo-colleague.md) | An import or a sector's new shape undoes a colleague's change | fixed |
+| [import-ignores-declared-datum](import-ignores-declared-datum.md) | A file in another datum is saved hundreds of metres from its place | fixed |
+| [import-ignores-settings-in-capitals](import-ignores-settings-in-capitals.md) | An import ignores `RULES` and other settings in capitals | fixed |
 | [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
 | [large-import-makes-equal-ids](large-import-makes-equal-ids.md) | Importing some thousand zones without ids gave two of them one id, and blamed the file | fixed |
+| [list-saves-unknown-kind-of-identity](list-saves-unknown-kind-of-identity.md) | A watch list saves `Callsign:SVAB2`, which no feed reports | fixed |
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
 | [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
@@ -782,12 +845,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl` | unavoidable |
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
+| [ambiguous-height-read-as-decimal](ambiguous-height-read-as-decimal.md) | A height of "12,500" is read as 12.5 beside a position in whole degrees | fixed |
 | [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
 | [asterix-hides-missing-shard](asterix-hides-missing-shard.md) | `asterix` gave no sign that a shard's tracks were missing | fixed |
 | [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
 | [asterix-test-target-becomes-aircraft](asterix-test-target-becomes-aircraft.md) | A system track of a test target or a field monitor is shown as an aircraft | fixed |
 | [backlog-dated-as-new-after-reconnect](backlog-dated-as-new-after-reconnect.md) | A backlog that took seconds to drain was dated as new: AIS on a new connection, and Remote ID always | fixed |
+| [backlog-dated-now-beside-another-udp-sender](backlog-dated-now-beside-another-udp-sender.md) | A backlog is dated now if another receiver sends to the same port | fixed |
 | [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In a busy AIS log without times whose seconds scatter, guessed times ran backwards and doubled ships | fixed |
 | [batching-drone-silences-whole-port](batching-drone-silences-whole-port.md) | One drone behind a bridge that sends in batches made a feed refuse every drone on its port as late | fixed |
 | [cleared-voyage-stays](cleared-voyage-stays.md) | A ship that cleared every field of its voyage kept its old destination | fixed |
@@ -822,7 +887,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [late-position-with-edited-tag-dated-now](late-position-with-edited-tag-dated-now.md) | A position of hours ago is dated now if its tag block has a stale checksum | fixed |
 | [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | fixed |
 | [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | fixed |
-| [late-voyage-at-another-node](late-voyage-at-another-node.md) | A late message that reaches another node than the live feed's can replace a destination until the ship next repeats it | **open** |
+| [late-voyage-after-all-restart](late-voyage-after-all-restart.md) | After all nodes have restarted at once, a late message from before can replace a destination until the ship next repeats it | **open** |
+| [late-voyage-at-another-node](late-voyage-at-another-node.md) | A late message that reaches another node than the live feed's can replace a destination until the ship next repeats it | fixed |
 | [late-voyage-replaces-new](late-voyage-replaces-new.md) | A late message puts a ship's old destination, draught and ETA on its live track | fixed |
 | [late-voyage-replaces-repeated-one](late-voyage-replaces-repeated-one.md) | A late message replaced a destination that the ship had repeated since, for up to 30 minutes | fixed |
 | [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
@@ -830,6 +896,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
 | [marine-radar-backlog-dated-now](marine-radar-backlog-dated-now.md) | After a stalled link, a marine radar's oldest targets are saved as the newest | fixed |
 | [marked-reports-give-observations](marked-reports-give-observations.md) | Extrapolated CAT010 reports, and buoys and shore stations in CoT, give observations | fixed |
+| [mavlink-joined-in-mid-frame-waits](mavlink-joined-in-mid-frame-waits.md) | A MAVLink connection that began in mid-frame gave nothing until 2 KB had come | fixed |
 | [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
 | [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | fixed |
@@ -838,10 +905,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
 | [plotter-given-old-position-as-new](plotter-given-old-position-as-new.md) | `nmea` sends a ship's old position as a dead-reckoned one | fixed |
+| [plotter-keeps-incomplete-alarm](plotter-keeps-incomplete-alarm.md) | A plotter's `PICTURE INCOMPLETE` never ended if `nmea` restarted, or the plotter was away at its end | fixed |
+| [plotter-old-picture-behind-narrow-link](plotter-old-picture-behind-narrow-link.md) | Behind a narrow link, `nmea` and `asterix` send an ever older picture | fixed |
+| [plotter-old-position-of-seldom-heard-ship](plotter-old-position-of-seldom-heard-ship.md) | A plotter is given the old position of a ship that seldom reports as the present one | fixed |
 | [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
+| [radar-backlog-after-reconnect-dated-now](radar-backlog-after-reconnect-dated-now.md) | A marine radar's backlog on a narrow link is dated now | fixed |
 | [radar-clock-doubles-ships](radar-clock-doubles-ships.md) | In a ship's log, a slow radar clock shows ships twice | fixed |
 | [radar-ignores-gps-with-own-tag](radar-ignores-gps-with-own-tag.md) | A radar's targets are dropped if its GPS has a source tag of its own | fixed |
-| [radar-log-begins-with-fast-clock](radar-log-begins-with-fast-clock.md) | In a log, a radar's fast clock is corrected only from the second `RMC` on | **open** |
+| [radar-log-begins-with-fast-clock](radar-log-begins-with-fast-clock.md) | In a log, a radar's fast clock is corrected only from the second `RMC` on | fixed |
 | [radar-log-fast-clock-uncorrected](radar-log-fast-clock-uncorrected.md) | A radar's fast clock went uncorrected in a log with rare `RMC`, or with the radar's own `GGA` | fixed |
 | [radar-unknown-bearing-read-as-real](radar-unknown-bearing-read-as-real.md) | A marine radar's bearing of 999.9 invents a target, and such a course drops a real one | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
@@ -853,7 +924,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
+| [simulated-heading-believed](simulated-heading-believed.md) | A simulator's heading turns a radar's relative bearings | fixed |
 | [single-feed-misses-input-while-down](single-feed-misses-input-while-down.md) | A single feed misses what its sources send while it is down, or just before it is killed | unavoidable |
+| [site-on-another-socket-ignored](site-on-another-socket-ignored.md) | An ASTERIX radar's plots were not placed if its site came to another of the feed's sockets | fixed |
 | [slow-plotter-shown-old-picture](slow-plotter-shown-old-picture.md) | A slow plotter is given a picture that is many rounds old | fixed |
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
@@ -889,6 +962,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
+| [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
 | [sender-test-hangs-the-build](sender-test-hangs-the-build.md) | A test of the Java client could hang the whole build | fixed |
 | [slow-uploads-test-fails-cold](slow-uploads-test-fails-cold.md) | A test of slow uploads failed now and then on a busy machine | fixed |

@@ -1,6 +1,6 @@
 # Under one radar that sees at most one named ship, a nameless boat is unconfirmed while a ship with no echo keeps station within ten of its plots' errors
 
-- State: unavoidable
+- State: open
 - Kind: picture
 - Found by: an independent test of the picture
 - Test: `NamedShipsLiveOnceTest.aBoatAbeamOfAYachtWithNoEchoIsLiveThoughItsRadarSeesNothingElse`

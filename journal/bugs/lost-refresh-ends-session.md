@@ -1,6 +1,6 @@
 # A person is signed out if the answer to a refresh is lost, and refresh tokens rotate
 
-- State: unavoidable
+- State: open
 - Kind: access
 - Found by: a review of the fix for slow providers
 - Test: `SessionsTest.aSessionOutlivesAnAnswerThatIsLost`

@@ -1,6 +1,6 @@
 # A client with no token and over a thousand connections can keep those who share its address from signing in
 
-- State: unavoidable
+- State: open
 - Kind: access
 - Found by: a developer
 - Test: `SignInRoomTest.soTheyDoInTimeHoweverManyConnectionsItHas`

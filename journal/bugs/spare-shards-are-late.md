@@ -1,9 +1,9 @@
 # With spare shards, an overload delays accepted reports by 4 s
 
-- State: fixed
+- State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp`
+- Test: none that fails. A fix has yet to be shown on real processes, and passes `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp`
 
 See [spare shards](../spare-shards.md). They are off by default.
 

@@ -1,9 +1,9 @@
 # After all nodes restarted in a storm, a track that lived on stray plots could double its ship
 
-- State: fixed
+- State: open
 - Kind: picture
 - Found by: the audit
-- Test: `RestartInAStormTest.noObjectIsLiveTwiceForLong`
+- Test: none that fails. A fix has yet to be shown on real processes, and passes `RestartInAStormTest.noObjectIsLiveTwiceForLong`
 
 The test stops all trackers for 15 s, and then refuses most reports for 40 s. A ship's track then took one false plot, which made it look well fed, while the ship got a new track.
 
