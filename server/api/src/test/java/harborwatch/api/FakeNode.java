@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's tables and its touch with the others, as the test sets them. */
 public final class FakeNode implements Registry, Freshness {
@@ -26,6 +27,8 @@ public final class FakeNode implements Registry, Freshness {
     public volatile boolean unanswered;
     /** It has not been asked since this node started. */
     public volatile boolean unconfirmed;
+    /** For so many more looks the list is in doubt, as just after a pause. */
+    public final AtomicInteger doubtedLooks = new AtomicInteger();
     /** What the controller has committed, and this node learns only by asking. */
     public final Map<String, Map<String, String>> unheard = new ConcurrentHashMap<>();
 
@@ -78,7 +81,8 @@ public final class FakeNode implements Registry, Freshness {
 
     @Override
     public boolean isCurrent() {
-        return !cutOff && catchingUpForMs == 0 && !unconfirmed;
+        boolean isDoubted = doubtedLooks.getAndUpdate(looks -> Math.max(0, looks - 1)) > 0;
+        return !isDoubted && !cutOff && catchingUpForMs == 0 && !unconfirmed;
     }
 
     @Override

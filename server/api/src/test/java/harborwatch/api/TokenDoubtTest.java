@@ -1,10 +1,16 @@
 package harborwatch.api;
 
 import static harborwatch.api.TestServer.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
+import harborwatch.api.access.Access;
+import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Tables;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -15,8 +21,12 @@ import tools.jackson.databind.JsonNode;
 /** What a node answers while its list of tokens may be old. */
 @Timeout(60)
 final class TokenDoubtTest {
+    private volatile Runnable beforeSecondPart = () -> {};
+
     @AutoClose
-    private final TestServer server = new TestServer(TestServer.ROOMY);
+    private final TestServer server = new TestServer(
+            TestServer.ROOMY,
+            routes -> routes.get("/v1/long", Access.READ, request -> Replies.inParts(request, "text/plain", parts())));
 
     private final FakeNode node = server.node;
     private final JsonNode issued = server.issue("{\"name\":\"n\",\"role\":\"admin\"}");
@@ -60,6 +70,36 @@ final class TokenDoubtTest {
 
         node.cutOff = true;
         assertThat(writeReadIssue(token)).containsOnly(401);
+    }
+
+    @Test
+    void aLongReplyWaitsOutADoubtAndIsWhole() {
+        beforeSecondPart = () -> node.doubtedLooks.set(3);
+
+        assertThat(server.send(server.request("/v1/long", token)).body()).isEqualTo("abc");
+    }
+
+    @Test
+    void butNotIfItsTokenWasRevokedMeanwhile() {
+        Map<String, String> beforeRevocation = node.table(Tables.TOKENS);
+        assertThat(revoke()).isEqualTo(200);
+        Map<String, String> revoked = node.table(Tables.TOKENS);
+        node.tables.put(Tables.TOKENS, beforeRevocation);
+        beforeSecondPart = () -> {
+            node.doubtedLooks.set(3);
+            node.tables.put(Tables.TOKENS, revoked);
+        };
+
+        assertThatThrownBy(() -> server.send(server.request("/v1/long", token))).hasCauseInstanceOf(IOException.class);
+    }
+
+    private Iterator<byte[]> parts() {
+        return Iterators.transform(List.of("a", "b", "c").iterator(), part -> {
+            if (part.equals("b")) {
+                beforeSecondPart.run();
+            }
+            return part.getBytes(UTF_8);
+        });
     }
 
     private void fallBackTo(Map<String, String> old) {

@@ -202,13 +202,14 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
         @Override
         public void write(byte[] bytes, int from, int length) {
             Buffer slice = Buffer.buffer(length).appendBytes(bytes, from, length);
-            CompletableFuture.completedFuture(slice)
-                    .thenComposeAsync(this::send, task -> loop.runOnContext(_ -> task.run()))
+            CompletableFuture.allOf()
+                    .thenComposeAsync(
+                            _ -> Routes.checkBeforePart(request).thenCompose(_ -> send(slice)),
+                            task -> loop.runOnContext(_ -> task.run()))
                     .join();
         }
 
         private CompletionStage<Void> send(Buffer slice) {
-            Routes.checkAgain(request);
             if (!request.response().headWritten()) {
                 request.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/zip");
             }

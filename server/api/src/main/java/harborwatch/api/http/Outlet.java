@@ -12,7 +12,7 @@ import java.util.Objects;
  * only against a fresh list, so nothing that happened after a revocation gets out.
  */
 public final class Outlet {
-    private static final long LOOK_EVERY_MS = 50;
+    static final long LOOK_EVERY_MS = 50;
 
     private final RoutingContext request;
     private final Tokens tokens;

@@ -89,19 +89,23 @@ public final class Replies {
                 bytes(request, contentType, part);
                 return;
             }
-            Routes.checkAgain(request);
             Client client = Client.of(request);
             if (response.headWritten()) {
                 client.hold(part, part.length);
             } else {
                 client.reserve(part, part.length);
-                response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
             }
             Consumer<Buffer> goOn = slice -> response.write(slice).onSuccess(_ -> {
                 client.release(part);
                 inParts(request, contentType, parts);
             });
-            sendFrom(request, part, 0, parts.hasNext() ? goOn : response::end);
+            Consumer<Buffer> sendLast = parts.hasNext() ? goOn : response::end;
+            when(request, Routes.checkBeforePart(request), _ -> {
+                if (!response.headWritten()) {
+                    response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, contentType);
+                }
+                sendFrom(request, part, 0, sendLast);
+            });
         });
     }
 

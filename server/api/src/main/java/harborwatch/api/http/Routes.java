@@ -35,6 +35,7 @@ public final class Routes {
         void await(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive);
     }
 
+    private static final long LONGEST_DOUBT_MS = 30_000;
     private static final String CALLER = "caller";
     private static final String ACCESS = "access";
     private static final String CHECK = "check";
@@ -81,7 +82,33 @@ public final class Routes {
         }
     }
 
-    /** The same just before a change. One that has lain in a paused node could undo a later one. */
+    /**
+     * The same before a further part of a long reply, on its event loop. One that has begun can only be broken off, and
+     * not refused, so it waits out the doubt that follows every pause of the node.
+     */
+    public static CompletableFuture<Void> checkBeforePart(RoutingContext request) {
+        var outcome = new CompletableFuture<Void>();
+        checkBeforePart(request, request.response().headWritten() ? LONGEST_DOUBT_MS : 0, outcome);
+        return outcome;
+    }
+
+    private static void checkBeforePart(RoutingContext request, long patienceMs, CompletableFuture<Void> outcome) {
+        try {
+            checkAgain(request);
+            outcome.complete(null);
+        } catch (ApiException e) {
+            if (e.status() == 503 && patienceMs > 0 && !Replies.isOver(request)) {
+                request.vertx()
+                        .setTimer(
+                                Outlet.LOOK_EVERY_MS,
+                                _ -> checkBeforePart(request, patienceMs - Outlet.LOOK_EVERY_MS, outcome));
+            } else {
+                outcome.completeExceptionally(e);
+            }
+        }
+    }
+
+    /** As {@link #checkAgain}, just before a change. One that has lain in a paused node could undo a later one. */
     public static void checkBeforeChange(RoutingContext request) {
         checkAgain(request);
         BooleanSupplier wasHeld = request.get(WAS_HELD);
