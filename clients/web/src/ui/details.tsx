@@ -78,7 +78,11 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
   }
   // The record is often newer than a coarse view's track, and cannot know that it has gone stale.
   const shown = scene.value?.selected?.track;
-  const unvouched = shown ? shown.state === 'stale' : problem !== undefined || status.value.ageMs > WARN_AFTER_MS;
+  const { ageMs, silentMs } = status.value;
+  // The scene learns of a freeze later than the status does, or never if the engine has stopped.
+  const unvouched = shown
+    ? shown.state === 'stale' || silentMs > WARN_AFTER_MS
+    : problem !== undefined || ageMs > WARN_AFTER_MS;
   const state = unvouched ? 'stale' : track.state;
   return { state, text: MEANINGS[state] };
 }

@@ -1,7 +1,7 @@
 /** One officer's shift on a real cluster. The tests run in order, on one page. */
 import { readFileSync } from 'node:fs';
 import type { Browser, Page } from 'playwright-core';
-import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import { afterAll, afterEach, beforeAll, expect, test, vi } from 'vitest';
 import { OUTLINES } from '../../src/picture/symbols';
 import type { History } from '../../src/server/shapes';
 import { launchBrowser } from '../rig/browser';
@@ -99,6 +99,9 @@ beforeAll(async () => {
   );
   page.on('request', (request) => hosts.add(new URL(request.url()).hostname));
 }, 600_000);
+
+// A test that fails must not leave the next ones with no network.
+afterEach(() => page.unrouteAll({ behavior: 'ignoreErrors' }), 60_000);
 
 afterAll(async () => {
   stopFleet?.();

@@ -53,6 +53,17 @@ test('a panel that fails, and a chart that loses its graphics, stop alone', asyn
   await soon(levelOf(page)).toBe('live');
 });
 
+test('a selected ship is never called live while the picture is frozen, even if the engine has stopped', async () => {
+  const ship = { identity: 'mmsi:240000101', lat: 12, lon: 12 };
+  await desk.keepReporting(ship);
+  const page = await desk.open(`at=12,12,12&track=${await desk.trackOf(ship.identity)}`);
+  await soon(textOf(page, '.tags')).toContain('240000101');
+  await soon(textOf(page, '.details .state')).toBe('Live');
+  for (const worker of page.workers()) await worker.evaluate(() => void setTimeout(close));
+  await soon(levelOf(page)).toBe('frozen');
+  await soon(textOf(page, '.details .state')).toContain('Stale');
+});
+
 test('after an upgrade the page carries on, until the officer loads the new one', async () => {
   const page = await desk.open('at=39,23,12');
   await soon(textOf(page, '.link .node')).toBe('node 1');
