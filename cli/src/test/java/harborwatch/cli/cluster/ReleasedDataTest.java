@@ -214,8 +214,12 @@ final class ReleasedDataTest {
         for (String list : List.of("zones", "watchlists", "sectors")) {
             Path file = folder.path().resolve(list + ".json");
             if (Files.exists(file)) {
-                ClusterLifeTest.eventually(
-                        () -> JSON.readTree(officer.get("/v1/" + list)).equals(JSON.readTree(file)));
+                ClusterLifeTest.eventually(() -> {
+                    JsonNode listed = JSON.readTree(officer.get("/v1/" + list));
+                    // A sector's tag is worked out as it is listed, and no release before 0.13.0 has one.
+                    listed.path("sectors").forEach(sector -> ((ObjectNode) sector).remove("etag"));
+                    return listed.equals(JSON.readTree(file));
+                });
             }
         }
     }

@@ -319,7 +319,9 @@ class BadDiskTest extends LogFixture {
         nodes.retention = new Retention(Duration.ofHours(1), 1 << 30, Duration.ofDays(1000));
         start(2, 3);
         write(5, 100_000);
-        awaitComplete(1, 2, 3);
+        // A scan of node 1 would leave its sound blocks in this process's cache, which outlives the stop.
+        awaitComplete(2, 3);
+        await("all entries on node 1", () -> ask(1, ledger -> ledger.numbers.equals(written)));
         await("a checkpoint", () -> checkpointIndex(1) == replica(1).status().commitIndex());
         stop(1, 2, 3);
         for (int node : THREE) {
