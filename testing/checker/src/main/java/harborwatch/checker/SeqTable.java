@@ -1,8 +1,10 @@
 package harborwatch.checker;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One word for each observation, by sensor and {@code seq}. Zero means absent. Not thread-safe. */
@@ -52,10 +54,15 @@ public final class SeqTable {
 
     /** Removes the entries that, like all their neighbours in {@code seq}, were last put before a time. */
     public void removeOlderThan(long timeMs, Visitor removed) {
+        removeOlderThan(timeMs, _ -> false, removed);
+    }
+
+    /** The same, but an entry that is still needed stays, and so do its neighbours. */
+    public void removeOlderThan(long timeMs, LongPredicate isNeeded, Visitor removed) {
         lastSensor = null;
         pagesBySensor.forEach((sensor, pages) -> pages.long2ObjectEntrySet().removeIf(entry -> {
             long[] page = entry.getValue();
-            if (page[LAST_PUT_MS] >= timeMs) {
+            if (page[LAST_PUT_MS] >= timeMs || Arrays.stream(page, 0, PAGE_SIZE).anyMatch(isNeeded)) {
                 return false;
             }
             for (int index = 0; index < PAGE_SIZE; index++) {

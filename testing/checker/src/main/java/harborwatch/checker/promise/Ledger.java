@@ -149,8 +149,9 @@ final class Ledger {
         return witnesses.stream().allMatch(witness -> savedButUnseen[witness.number] == 0);
     }
 
+    /** A sender that was held up has its answers later, and they must still find their accounts. */
     void closeOldAccounts(long nowMs) {
-        words.removeOlderThan(nowMs - OPEN_MS, this::close);
+        words.removeOlderThan(nowMs - OPEN_MS, word -> (word & UNANSWERED) != 0, this::close);
     }
 
     void closeAllAccounts() {

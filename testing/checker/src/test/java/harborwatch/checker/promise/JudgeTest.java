@@ -56,6 +56,29 @@ class JudgeTest {
     }
 
     @Test
+    void keepsAnAccountOpenUntilItsAnswerHasCome() {
+        var rows = new Observations();
+        rows.add(SENSOR, 1, nowMs, 0, 0);
+        judge.sent(rows, nowMs, tally);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+        judge.tidy(nowMs + 105_000);
+        judge.answered(rows, _ -> Verdict.SAVED, nowMs, nowMs + 107_000, tally);
+
+        assertThat(verdict()).isEmpty();
+    }
+
+    @Test
+    void catchesALostObservationWhoseAnswerCameLate() {
+        var rows = new Observations();
+        rows.add(SENSOR, 1, nowMs, 0, 0);
+        judge.sent(rows, nowMs, tally);
+        judge.tidy(nowMs + 105_000);
+        judge.answered(rows, _ -> Verdict.SAVED, nowMs, nowMs + 107_000, tally);
+
+        assertThat(verdict()).containsExactly(Breach.LOST);
+    }
+
+    @Test
     void catchesAnObservationAppliedTwice() {
         send(1, 0, Verdict.SAVED);
         toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
