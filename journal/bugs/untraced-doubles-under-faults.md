@@ -17,3 +17,5 @@ Three causes are mended, each with a test in `RestartInAStormTest`:
 `faults overload-both` was then run twice on four cores that had other work, so that reports took 25 s. One run had no long double, and the other nine, of up to 33 s.
 In the five that were listed, a nameless track had had no report for 14 to 29 s, and lay 200 to 500 m from a named one. The test shows the like.
 Doubting every nameless track in closed water would end it, but zones would then judge none of them. That was not tried.
+
+Two runs of three on busy cores also showed it after all senders had been frozen for 103 s, and had then flushed their backlogs. The longest spell was 49 s, with a named track 2.5 km from its ship and a nameless one on it. Those runs were void, and were not traced.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Ledger {
-    /** A sender gives up after 60 s, and a cursor is held for 60 s, so by now all that will happen has happened. */
+    /** A sender gives up after 60 s, and a cursor is held for 60 s, so by now nothing more is expected of a settled account. */
     private static final long OPEN_MS = 100_000;
     /** The cluster's clock trails the true time, by a tick and a heartbeat or two. */
     private static final long CLOCK_TRAILS_MS = 2_000;
@@ -149,9 +149,8 @@ final class Ledger {
         return witnesses.stream().allMatch(witness -> savedButUnseen[witness.number] == 0);
     }
 
-    /** A sender that was held up has its answers later, and they must still find their accounts. */
     void closeOldAccounts(long nowMs) {
-        words.removeOlderThan(nowMs - OPEN_MS, word -> (word & UNANSWERED) != 0, this::close);
+        words.removeOlderThan(nowMs - OPEN_MS, this::isAwaited, this::close);
     }
 
     void closeAllAccounts() {
@@ -196,6 +195,19 @@ final class Ledger {
     /** Other senders and earlier runs may feed the cluster too, and a witness that fell behind lists closed accounts. */
     private boolean isOurs(Witness witness, String sensor, long seq) {
         return witness.accountableFromMs == 0 && seq >= lowestSeq.getOrDefault(sensor, Long.MAX_VALUE);
+    }
+
+    /** The checker itself may have been held up, so what has yet to come is waited for until the run ends. */
+    private boolean isAwaited(long word) {
+        if ((word & UNANSWERED) != 0) {
+            return true;
+        }
+        for (Witness witness : witnesses) {
+            if ((word & (SAVED | IN_DOUBT | SEEN)) != 0 && (word & seenBy(witness)) == 0 && isOwed(witness, word)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void close(String sensor, long seq, long word) {

@@ -68,6 +68,16 @@ class JudgeTest {
     }
 
     @Test
+    void callsAnObservationThatIsListedMinutesLaterLateAndNotLost() {
+        send(1, 0, Verdict.SAVED);
+        nowMs += 105_000;
+        judge.tidy(nowMs);
+        toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
+
+        assertThat(verdict()).containsExactly(Breach.TOO_SLOW);
+    }
+
+    @Test
     void catchesALostObservationWhoseAnswerCameLate() {
         var rows = new Observations();
         rows.add(SENSOR, 1, nowMs, 0, 0);
