@@ -1,8 +1,13 @@
-# On nodes with no spare CPU, a read of the past can wait with neither an answer nor a refusal
+# On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal
 
-- State: open
+- State: fixed
 - Kind: overload
 - Found by: a review of the records
-- Test: `SpareTimeTest.aReadIsBegunSoonOrRefused`
+- Test: `HistoryTest.aReadThatNoThreadHasTimeForIsRefused`, `SpareTimeTest.aReadIsBegunSoonOrRefused`
 
-This is what is left of [starving reads](history-starves-on-busy-cores.md): only one was complete in the minute of a restart. The queue is bounded by its length, and not by its wait. No fix was tried.
+This is what was left of [starving reads](history-starves-on-busy-cores.md): only one was complete in the minute of a restart.
+
+The queues were bounded by their length, and not by their wait. A question that a replica had not answered in 10 s was put to the next, and yet stayed queued at the first, so later reads waited behind answers that nobody wanted.
+The making of a reply had no limit at all.
+
+Work that has not begun within 10 s is now refused, and never done. A client gets 503 if no replica had time, and 429 if its own node had none for the reply. A read that has begun is not cut short.

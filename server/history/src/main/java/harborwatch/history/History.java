@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -298,12 +297,8 @@ public final class History implements AutoCloseable {
     }
 
     private CompletableFuture<ByteBuffer> answer(Shards.Request request) {
-        try {
-            return CompletableFuture.supplyAsync(
-                    () -> read(request), request.question().isLong() ? areaReaders : trackReaders);
-        } catch (RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return SpareTime.beginWithin(
+                Shards.AREA_TIMEOUT_MS, request.question().isLong() ? areaReaders : trackReaders, () -> read(request));
     }
 
     private ByteBuffer read(Shards.Request request) {

@@ -22,9 +22,10 @@ import java.util.stream.Stream;
  */
 final class Shards implements Past {
     static final String CHANNEL = "history";
+    /** Nobody waits longer for a replica. */
+    static final long AREA_TIMEOUT_MS = 10_000;
 
     private static final long TRACKS_TIMEOUT_MS = 2_000;
-    private static final long AREA_TIMEOUT_MS = 10_000;
     private static final int MAX_ANSWER_BYTES = 24 << 20;
 
     record Request(int shard, long sequence, Question question) {

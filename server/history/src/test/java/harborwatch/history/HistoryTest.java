@@ -34,6 +34,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +58,19 @@ class HistoryTest {
     @AfterEach
     void stop() {
         node.close();
+    }
+
+    /** The search takes the only thread, so no reader ever begins its questions. */
+    @Test
+    void aReadThatNoThreadHasTimeForIsRefused() {
+        try (var busy = new OneNode(Retention.DEFAULT, Optional.empty(), Executors.newSingleThreadExecutor())) {
+            busy.commit(START);
+            var read = busy.history.playback(Bbox.ofDegrees(-1, -1, 1, 1), List.of(), START, START, 1_000);
+
+            assertThatThrownBy(() -> read.get(2, TimeUnit.MINUTES))
+                    .hasCauseInstanceOf(IOException.class)
+                    .hasRootCauseInstanceOf(RejectedExecutionException.class);
+        }
     }
 
     @Test

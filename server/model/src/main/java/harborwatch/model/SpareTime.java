@@ -2,11 +2,15 @@ package harborwatch.model;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * Makes heavy reads give way to observations. Time that a task took beyond its own CPU time was spent waiting, mostly for a
@@ -45,6 +49,24 @@ public final class SpareTime {
                 });
             }
         };
+    }
+
+    /**
+     * Fails with a {@link RejectedExecutionException} if the work has not begun in time, and then never does it. Else a queue
+     * fills with work that nobody waits for any more, and all that comes later is given up in its turn.
+     */
+    public static <T> CompletableFuture<T> beginWithin(long patienceMs, Executor threads, Supplier<T> work) {
+        var begins = new CompletableFuture<Boolean>();
+        CompletableFuture<T> result;
+        try {
+            result = CompletableFuture.supplyAsync(() -> begins.complete(true) ? work.get() : null, threads);
+        } catch (RejectedExecutionException full) {
+            return CompletableFuture.failedFuture(full);
+        }
+        return begins.completeOnTimeout(false, patienceMs, TimeUnit.MILLISECONDS)
+                .thenCompose(isBegun -> isBegun
+                        ? result
+                        : CompletableFuture.failedFuture(new RejectedExecutionException("no thread had time for it")));
     }
 
     /** A clock that runs only while the calling thread does not. */

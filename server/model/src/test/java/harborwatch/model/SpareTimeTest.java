@@ -1,33 +1,34 @@
 package harborwatch.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.testing.KnownBug;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SpareTimeTest {
-    /** Each read waits 20 ms for a core, and a minute of them is queued. */
-    @Test
-    @KnownBug("reads-queue-beyond-their-callers")
-    void aReadIsBegunSoonOrRefused() throws InterruptedException {
-        ExecutorService pool = SpareTime.pool("reads");
-        var answered = new CountDownLatch(1);
-        try {
-            for (int read = 0; read < 3_000; read++) {
-                pool.execute(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20)));
-            }
-            pool.execute(answered::countDown);
-        } catch (RejectedExecutionException refused) {
-            answered.countDown();
-        }
-        boolean isAnswered = answered.await(2, TimeUnit.SECONDS);
-        pool.shutdownNow();
+    private final List<Runnable> queue = new ArrayList<>();
+    private final AtomicInteger reads = new AtomicInteger();
 
-        assertThat(isAnswered).isTrue();
+    @Test
+    void aReadIsBegunSoonOrRefused() {
+        CompletableFuture<Integer> read = SpareTime.beginWithin(1, queue::add, reads::incrementAndGet);
+
+        assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(RejectedExecutionException.class);
+        queue.forEach(Runnable::run);
+        assertThat(reads).hasValue(0);
+    }
+
+    @Test
+    void oneThatIsBegunInTimeIsAnswered() {
+        CompletableFuture<Integer> read = SpareTime.beginWithin(600_000, queue::add, reads::incrementAndGet);
+        queue.forEach(Runnable::run);
+
+        assertThat(read).isCompletedWithValue(1);
     }
 }

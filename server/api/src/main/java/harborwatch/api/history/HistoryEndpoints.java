@@ -96,9 +96,8 @@ public final class HistoryEndpoints implements Endpoints {
                 playbacks,
                 "application/json",
                 () -> history.playback(box, identities, from, to, stepMs)
-                        .thenApplyAsync(
-                                playback -> json.playback(Closures.markedIn(playback, box, registry), from, to, stepMs),
-                                Replies.SPARE_TIME));
+                        .thenCompose(playback -> Replies.inSpareTime(
+                                () -> json.playback(Closures.markedIn(playback, box, registry), from, to, stepMs))));
     }
 
     /** Those that were given, and those that have a given name or callsign. */

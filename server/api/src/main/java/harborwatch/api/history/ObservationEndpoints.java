@@ -64,7 +64,7 @@ public final class ObservationEndpoints implements Endpoints {
                 request,
                 reads,
                 "application/x-ndjson",
-                () -> history.observations(query).thenApplyAsync(page -> lines(page, query), Replies.SPARE_TIME));
+                () -> history.observations(query).thenCompose(page -> Replies.inSpareTime(() -> lines(page, query))));
     }
 
     /** Throws {@link ApiException} or {@link FormatException} for a bad parameter. */

@@ -48,6 +48,7 @@ public final class Replies {
     /** The same threads, for work of which one token can have much waiting. */
     public static final Turns IN_TURN = new Turns(SPARE_TIME);
 
+    private static final long PATIENCE_MS = 10_000;
     private static final int SLICE_BYTES = 64 << 10;
     /** Copying and encrypting more at one turn would hold up the event loop's other requests. */
     private static final int SLICES_A_TURN = 4;
@@ -176,6 +177,11 @@ public final class Replies {
                     return true;
                 })
                 .onFailure(request::fail);
+    }
+
+    /** Makes the reply to a read of the past, or refuses it with 429 if the node has no time to begin. */
+    public static CompletableFuture<byte[]> inSpareTime(Supplier<byte[]> body) {
+        return SpareTime.beginWithin(PATIENCE_MS, SPARE_TIME, body);
     }
 
     /** Makes a large reply if there is a permit. Sending it needs none, so a slow reader keeps nobody waiting. */

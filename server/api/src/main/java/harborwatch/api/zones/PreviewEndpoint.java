@@ -79,9 +79,8 @@ public final class PreviewEndpoint implements Endpoints {
                         previews,
                         "application/json",
                         () -> history.playback(zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
-                                .thenApplyAsync(
-                                        past -> Replies.JSON.writeValueAsBytes(judge(zone, past)),
-                                        Replies.SPARE_TIME)));
+                                .thenCompose(past ->
+                                        Replies.inSpareTime(() -> Replies.JSON.writeValueAsBytes(judge(zone, past))))));
     }
 
     private Reply judge(Zone zone, Playback past) {
