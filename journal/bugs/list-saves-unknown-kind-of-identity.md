@@ -5,5 +5,5 @@
 - Found by: an independent test of the clients
 - Test: `orders.test.ts`
 
-Any word before a colon passed for a kind of identity. The console now refuses a kind that no feed gives, unless it is in double quotes. The
-interface takes any, since a program's own sensor may report it.
+Any word before a colon passed for a kind of identity. The console now refuses a kind that no feed gives, unless it is in double quotes.
+So does [the interface](interface-saves-unknown-kind-of-identity.md).

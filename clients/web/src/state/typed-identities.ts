@@ -32,6 +32,9 @@ export const identitiesIn = (text: string) => [
   ),
 ];
 
+/** The cluster too takes an unusual kind only in quotes, which it leaves out. */
+export const asSent = (identity: string) => (USUAL.test(identity) ? identity : `"${identity}"`);
+
 /** A text that is read as these again. */
 export const asTyped = (identities: string[]) =>
   identities

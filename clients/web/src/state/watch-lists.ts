@@ -2,7 +2,7 @@
 import { hasStatus } from '../server/request';
 import { askForCopy, IF_NEW, tellAny } from './ask';
 import { status } from './store';
-import { identitiesIn } from './typed-identities';
+import { asSent, identitiesIn } from './typed-identities';
 
 /** The list that entries made here go to. Programs keep their own. */
 const OWN_LIST = 'console';
@@ -47,7 +47,7 @@ export async function addEntries(typed: string, reason: string): Promise<void> {
     const other = entries.find((each) => added.has(each.identity) && each.reason !== reason && !hasExpired(each));
     if (other) throw new Error(`Not saved: ${other.identity} is already listed for another reason. Remove that first.`);
     const kept = entries.filter(({ identity }) => !added.has(identity));
-    return [...[...added].map((identity) => ({ identity, reason })), ...kept];
+    return [...[...added].map((identity) => ({ identity: asSent(identity), reason })), ...kept];
   });
 }
 

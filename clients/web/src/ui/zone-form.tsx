@@ -1,7 +1,7 @@
 import { useSignal } from '@preact/signals';
 import { PRIORITIES } from '../alerts/list';
 import { dateText, KNOT_MPS } from '../geo/units';
-import { asTyped, identitiesIn } from '../state/typed-identities';
+import { asSent, asTyped, identitiesIn } from '../state/typed-identities';
 import { deleteZone, newZoneId, saveZone, type Draft, type Rule, type Zone } from '../state/zones';
 import { useEdits } from './editing';
 import { IdentitiesField } from './identities-field';
@@ -34,7 +34,7 @@ const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]>
 /** Exceptions that have been edited are text until they are saved. */
 function withExceptionsRead(rule: Rule): Rule {
   if (typeof rule.except !== 'string') return rule;
-  const except = identitiesIn(rule.except);
+  const except = identitiesIn(rule.except).map(asSent);
   return { ...rule, except: except.length > 0 ? except : undefined };
 }
 

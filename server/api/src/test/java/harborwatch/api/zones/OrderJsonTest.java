@@ -95,6 +95,19 @@ final class OrderJsonTest {
         assertThat(OrderJson.zone("z", zone, zone.deepCopy()).rules()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Callsign:SVAB2", "mmis:240000557", "hex:4CA123"})
+    void aKindOfIdentityThatNoFeedReportsIsRefusedUnlessItIsStored(String identity) {
+        JsonNode list = json("{'entries':[{'identity':'%s'}]}".formatted(identity));
+        String excepting = "{'rules':[{'on':'enter','except':['%s']}]}".formatted(identity);
+
+        assertThatThrownBy(() -> OrderJson.checkWatchList("w", list, json("{}")))
+                .hasMessageContainingAll(identity, "double quotes");
+        assertThatThrownBy(() -> zone("Polygon", SQUARE, excepting)).hasMessageContaining("double quotes");
+        OrderJson.checkWatchList("w", list, list.deepCopy());
+        assertThat(OrderJson.storedWatchList("w", list).byIdentity()).containsOnlyKeys(Identity.keyOf(identity));
+    }
+
     @Test
     void aRuleKeepsItsKeyHoweverItIsSpeltAndTwoEqualOnesDiffer() {
         List<Rule> before = zone("Polygon", SQUARE, "{'rules':[{'on':'dwell','after_s':5,'kinds':['drone','vessel']}]}")
@@ -115,7 +128,9 @@ final class OrderJsonTest {
         "240000123, mmsi:240000123",
         "icao:4CA123, icao:4ca123",
         "IMO 9074729, imo:9074729",
-        "UAS: Ab1, uas:Ab1"
+        "UAS: Ab1, uas:Ab1",
+        "CoT:Ab1, cot:Ab1",
+        "\\\"tag:Ab1\\\", tag:Ab1"
     })
     void aTypedIdentityIsStoredAndMatchedInItsOneForm(String typed, String form) {
         String value =
