@@ -55,4 +55,4 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - `Overflow.catchUp` deletes unlisted bundles after ten minutes, which after a rewind may be the last copies. A full audit log may refuse an acknowledgement or a sign-out.
 - Before `finalize`, a drawn era has only 80 terms, so many elections could cross into another. Rewinds of several nodes have had no independent test since that change.
 - Passages may omit a slow reporter that the export has. An untimed backlog at 4,800 baud may be dated piecemeal. Two UDP senders that start together may share a flow, and two radars that reconnect may swap their clocks.
-- An ASTERIX radar may borrow the site of a quiet one with its SAC and SIC. `Bearers` forgets ended identities at a takeover. A failing webhook raises no alert.
+- An ASTERIX radar may borrow the site of a quiet one with its SAC and SIC. A failing webhook raises no alert.

@@ -12,6 +12,8 @@ public final class Table {
     public static final int WAYS = 9;
     public static final int DEBUTS = 10;
     static final int ENDINGS = 12;
+    public static final int FORMER_SHAPES = 13;
+    public static final int ENDED_BEARERS = 14;
     public static final int ENDED_WAYS = 16;
     public static final int ARREARS = 17;
     public static final int EXPIRIES = 20;

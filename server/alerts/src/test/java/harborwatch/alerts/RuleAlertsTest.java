@@ -571,6 +571,25 @@ final class RuleAlertsTest {
         assertThat(coast.alerts.size()).isEqualTo(2_500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20,0", "130,1"})
+    void aNewWorkerKnowsWhoseTracksHaveLatelyEnded(int agoS, int alerts) {
+        order(zone(0, Cause.ENTER));
+        sailing(2, SHIP, 50_000).ends();
+        coast.step();
+        coast.forgets = true;
+        coast.pass(1_000L * agoS);
+        coast.forgets = false;
+        Ship brief = coast.ship(0, SHIP, 0);
+        brief.isUnconfirmed = true;
+        sail(brief, 0, 10);
+        brief.ends();
+        coast.pass(2_500);
+        coast.pass(2_500);
+
+        assertThat(coast.alerts).hasSize(alerts);
+    }
+
     @Test
     void falseFixesRaiseNothingBesideAShardThatDoesNotAnswer() {
         hearBrieflyBesideSilentShards(SHIP);

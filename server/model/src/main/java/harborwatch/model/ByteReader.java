@@ -77,6 +77,10 @@ public final class ByteReader {
         return ByteWriter.longAt(bytes, skip(Long.BYTES));
     }
 
+    public double getDouble() {
+        return Double.longBitsToDouble(getLong());
+    }
+
     public float getFloat() {
         return Float.intBitsToFloat(getInt());
     }

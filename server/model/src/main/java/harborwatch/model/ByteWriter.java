@@ -55,6 +55,10 @@ public final class ByteWriter {
         return this;
     }
 
+    public ByteWriter putDouble(double value) {
+        return putLong(Double.doubleToRawLongBits(value));
+    }
+
     public ByteWriter putFloat(float value) {
         return putInt(Float.floatToRawIntBits(value));
     }

@@ -119,7 +119,8 @@ final class Arrears {
         var holds = new Holds(contacts, alerter, rules::version, budget);
         var transponders = new Transponders(
                 holds, contacts, new Receivers(shard, scratch), new Replies(IntStream::empty, () -> nowMs));
-        var judge = new Judge(holds, transponders, alerter, budget, new Quota(alerter), debuts, _ -> {});
+        var noShapes = new FormerShapes(shard, scratch);
+        var judge = new Judge(holds, transponders, alerter, budget, new Quota(alerter), debuts, noShapes, _ -> {});
         judge.beginStep(rules, nowMs);
         return judge;
     }

@@ -1,11 +1,14 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.Table;
 import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import harborwatch.model.Status;
+import harborwatch.model.TableRow;
+import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -29,13 +32,19 @@ final class Bearers {
 
     private record Inquiry(long sinceMs, Set<Integer> deniedBy, List<Consumer<Boolean>> askers) {}
 
+    private final int shard;
+    private final Tables tables;
     private final Contacts contacts;
-    private final Long2LongLinkedOpenHashMap endedMs = new Long2LongLinkedOpenHashMap();
+    /** The identities of the tracks that have ended in this step. */
+    private final ByteWriter ended = new ByteWriter();
+
     private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
     private final Map<Integer, LongSet> askedBy = new TreeMap<>();
     private long nowMs;
 
-    Bearers(Contacts contacts) {
+    Bearers(int shard, Tables tables, Contacts contacts) {
+        this.shard = shard;
+        this.tables = tables;
         this.contacts = contacts;
     }
 
@@ -45,7 +54,20 @@ final class Bearers {
 
     void noteEnded(Contact over) {
         if (over.pose.identity != Identity.NONE && isJudged(over)) {
-            endedMs.putAndMoveToLast(over.pose.identity, nowMs);
+            ended.putLong(over.pose.identity);
+        }
+    }
+
+    /** Puts those that have ended into a row, under the step's time. */
+    void save() {
+        if (ended.size() > 0) {
+            var key = new TableRow.Key(Table.ENDED_BEARERS, shard, nowMs);
+            TableRow earlier = tables.get(key);
+            if (earlier != null) {
+                ended.putBytes(earlier.payload(), earlier.payload().length);
+            }
+            tables.put(TableRow.onShard(key, shard, ended.toBytes()));
+            ended.clear();
         }
     }
 
@@ -73,17 +95,20 @@ final class Bearers {
     }
 
     void makeRound(TrackRows committed, List<Integer> otherShards, IntFunction<Bulletin> bulletinTo) {
-        while (!endedMs.isEmpty() && Math.abs(nowMs - endedMs.get(endedMs.firstLongKey())) > LATELY_MS) {
-            endedMs.removeFirstLong();
-        }
+        save();
+        tables.rows(Table.ENDED_BEARERS).stream()
+                .map(TableRow::key)
+                .filter(key -> Math.abs(nowMs - key.part()) > LATELY_MS)
+                .toList()
+                .forEach(tables::delete);
         var sought = new LongOpenHashSet(inquiries.keySet());
         askedBy.values().forEach(sought::addAll);
         if (sought.isEmpty()) {
             return;
         }
         LongSet borne = borneOf(sought, committed);
-        askedBy.forEach((shard, identities) -> identities.forEach(
-                identity -> bulletinTo.apply(shard).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
+        askedBy.forEach((asker, identities) -> identities.forEach(
+                identity -> bulletinTo.apply(asker).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
         askedBy.clear();
         new LinkedHashMap<>(inquiries).forEach((identity, inquiry) -> {
             boolean isHere = borne.contains(identity.longValue());
@@ -92,13 +117,21 @@ final class Bearers {
             } else if (inquiry.deniedBy.containsAll(otherShards)) {
                 answer(identity, false);
             } else {
-                otherShards.forEach(shard -> bulletinTo.apply(shard).sought.putLong(identity));
+                otherShards.forEach(other -> bulletinTo.apply(other).sought.putLong(identity));
             }
         });
     }
 
     private LongSet borneOf(LongSet identities, TrackRows tracks) {
-        LongSet borne = LongOpenHashSet.toSet(identities.longStream().filter(endedMs::containsKey));
+        var borne = new LongOpenHashSet();
+        for (TableRow row : tables.rows(Table.ENDED_BEARERS)) {
+            for (var in = new ByteReader(row.payload()); in.remaining() > 0; ) {
+                long identity = in.getLong();
+                if (identities.contains(identity)) {
+                    borne.add(identity);
+                }
+            }
+        }
         for (int row = 0; row < tracks.size(); row++) {
             if (identities.contains(tracks.identity(row))) {
                 Contact contact = contacts.find(tracks.id(row));

@@ -105,12 +105,50 @@ final class Conduct {
     /** Ends the hold. What a track did in a zone's last minutes may be reported only now. */
     void judgeAfterHours(Contact contact, Rule rule, Bearing bearing) {
         Schedule hours = rule.schedule();
-        Shape shape = bearing.zone.shape();
         Hold hold =
                 rule.isAboutAMoment() && bearing.wasJudgedWithin(hours) ? holdOnShape(contact, rule, bearing) : null;
+        holds.drop(contact, contact.hold(rule.key(), 0), false);
+        if (hasOccurred(contact, rule, bearing, hours, hold) && rule.afterMs(0) == 0) {
+            raiseIfLasting(contact, rule, holds.begin(contact, rule.key(), 0), true);
+        }
+    }
+
+    /** Whether a rule calls mere passages, and finds none in the way by its zone's present shape. */
+    boolean mayMissAPassage(Rule rule, Bearing bearing) {
+        return rule.afterMs(0) == 0
+                && switch (rule.on()) {
+                    case ENTER, EXIT -> !bearing.hasTouched(rule.schedule());
+                    case CROSS -> bearing.crossings(rule.schedule()) == 0;
+                    default -> false;
+                };
+    }
+
+    /** Calls what a track did before a zone was redrawn, and returns whether that was anything. The present shape judges it next. */
+    boolean judgeByFormerShape(Contact contact, Rule rule, Bearing bearing, long untilMs) {
+        Schedule hours = rule.schedule().before(untilMs);
+        Hold hold = contact.hold(rule.key(), 0);
+        boolean isOnShape = hold != null
+                && bearing.wasJudgedWithin(hours)
+                && hold.shape == bearing.zone.shape().print();
+        if (!hasOccurred(contact, rule, bearing, hours, isOnShape ? hold : null)) {
+            return false;
+        }
+        if (rule.isAboutAMoment()) {
+            holds.drop(contact, hold, false);
+            raiseIfLasting(contact, rule, holds.begin(contact, rule.key(), 0), true);
+        } else {
+            follow(contact, rule, Truth.YES, 0);
+        }
+        return true;
+    }
+
+    /** In the part of its way that lies within some hours, which are over. */
+    private static boolean hasOccurred(
+            Contact contact, Rule rule, Bearing bearing, Schedule hours, @Nullable Hold hold) {
+        Shape shape = bearing.zone.shape();
         Optional<Leg> leg = bearing.legIn(hours);
         boolean hasTouched = leg.filter(part -> part.touches(shape)).isPresent();
-        boolean hasOccurred = switch (rule.on()) {
+        return switch (rule.on()) {
             case ENTER -> hasTouched && !bearing.wasInside(hours);
             case EXIT ->
                 (hasTouched || hold != null)
@@ -123,10 +161,6 @@ final class Conduct {
                                 : hold.isArmed && hold.isAcross == (bearing.crossings(hours) % 2 == 0));
             default -> false;
         };
-        holds.drop(contact, contact.hold(rule.key(), 0), false);
-        if (hasOccurred && rule.afterMs(0) == 0) {
-            raiseIfLasting(contact, rule, holds.begin(contact, rule.key(), 0), true);
-        }
     }
 
     private void raiseIfLasting(Contact contact, Rule rule, Hold hold, boolean isSo) {

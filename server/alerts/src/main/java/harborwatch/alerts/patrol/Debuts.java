@@ -25,8 +25,6 @@ final class Debuts {
 
     private static final int MOST_BYTES = 1 << 20;
 
-    final FormerShapes formerShapes = new FormerShapes();
-
     private final int shard;
     private final Tables tables;
     private final Long2LongMap timesMs = new Long2LongOpenHashMap();
@@ -39,7 +37,6 @@ final class Debuts {
     }
 
     void note(Rulebook.Edition edition, Rulebook before, long nowMs) {
-        edition.book().redrawnSince(before).forEach(former -> formerShapes.add(former, nowMs));
         long[] prints = edition.book()
                 .newSince(before)
                 .mapToLong(Debuts::printOf)
@@ -74,7 +71,6 @@ final class Debuts {
 
     /** Also forgets those that a fast clock has dated ahead, which would blind their rules. */
     void trim(long nowMs) {
-        formerShapes.trim(nowMs);
         long bytes = 0;
         latestMs = 0;
         for (TableRow row : List.copyOf(tables.rows(Table.DEBUTS)).reversed()) {

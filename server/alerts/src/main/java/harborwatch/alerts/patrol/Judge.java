@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.patrol.FormerShapes.Former;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
@@ -22,6 +23,7 @@ final class Judge {
     private final Budget budget;
     private final Quota quota;
     private final Debuts debuts;
+    private final FormerShapes formerShapes;
     private final Consumer<Contact> onJudged;
     private Edition edition = Edition.BLANK;
     private long nowMs;
@@ -33,9 +35,11 @@ final class Judge {
             Budget budget,
             Quota quota,
             Debuts debuts,
+            FormerShapes formerShapes,
             Consumer<Contact> onJudged) {
         this.onJudged = onJudged;
         this.debuts = debuts;
+        this.formerShapes = formerShapes;
         this.quota = quota;
         this.holds = holds;
         this.transponders = transponders;
@@ -75,8 +79,9 @@ final class Judge {
             var _ = dropWhatIsRepealed(contact);
             alerter.describe(pose);
         }
-        if (contact.progress.entries() == 0 && !contact.whereabouts.isSettledUnder(book)) {
-            boolean isDone = judgeByZones(contact);
+        Set<String> redrawn = contact.whereabouts.findRedrawn(formerShapes, budget);
+        if (contact.progress.entries() == 0 && !(contact.whereabouts.isSettledUnder(book) && redrawn.isEmpty())) {
+            boolean isDone = judgeByZones(contact, redrawn);
             quota.trim(contact.whereabouts);
             if (!isDone) {
                 return false;
@@ -127,18 +132,21 @@ final class Judge {
                 || pose.isCorrected != contact.wasCorrected;
     }
 
-    private boolean judgeByZones(Contact contact) {
+    private boolean judgeByZones(Contact contact, Set<String> redrawn) {
         String done = contact.progress.zone();
-        for (Bearing bearing : contact.whereabouts.listBearings(edition.book(), contact.holds, budget)) {
+        for (Bearing bearing : contact.whereabouts.listBearings(edition.book(), contact.holds, redrawn, budget)) {
             if (!done.isEmpty() && bearing.zone.id().compareTo(done) <= 0) {
                 continue;
             }
             bearing.take(budget);
-            if (!bearing.isSettled) {
-                long redrawnMs = contact.whereabouts.wasClearUntil(debuts.formerShapes.of(bearing.zone), budget);
+            boolean isRedrawn = redrawn.contains(bearing.zone.id());
+            if (!bearing.isSettled || isRedrawn) {
+                List<Former> formers = contact.whereabouts.formerShapesOf(bearing.zone, formerShapes);
+                long redrawnMs = contact.whereabouts.wasClearUntil(formers, budget);
+                boolean isAway = bearing.isAway() && contact.holds.isEmpty() && !isRedrawn;
                 budget.spend(bearing.zone.rules().size() * contact.costOfARule());
-                for (Rule rule : bearing.isAway() && contact.holds.isEmpty() ? List.<Rule>of() : bearing.zone.rules()) {
-                    apply(rule, contact, bearing, redrawnMs);
+                for (Rule rule : isAway ? List.<Rule>of() : bearing.zone.rules()) {
+                    apply(rule, contact, bearing, redrawnMs, isRedrawn ? formers : List.of());
                 }
                 bearing.isSettled = Settling.isSettled(contact, bearing);
             }
@@ -167,7 +175,7 @@ final class Judge {
         return true;
     }
 
-    private void apply(Rule rule, Contact contact, Bearing bearing, long redrawnMs) {
+    private void apply(Rule rule, Contact contact, Bearing bearing, long redrawnMs, List<Former> formers) {
         if (rule.isAboutPairs()) {
             return;
         }
@@ -177,6 +185,9 @@ final class Judge {
             return;
         }
         bearing.sinceMs = Math.max(redrawnMs, debuts.after(contact.whereabouts.lastCameByMs(), rule));
+        if (!formers.isEmpty() && conduct.mayMissAPassage(rule, bearing)) {
+            judgeByFormerShapes(rule, contact, formers);
+        }
         if (!rule.schedule().holdsAt(contact.pose.timeMs)
                 || !(rule.isAboutAMoment() || rule.schedule().holdsAt(nowMs))) {
             conduct.judgeAfterHours(contact, rule, bearing);
@@ -192,6 +203,19 @@ final class Judge {
             case DARK -> transponders.dark(contact, rule, bearing);
             case SPOOF -> transponders.spoof(contact, rule, bearing);
             default -> throw new IllegalStateException("a zone has a rule on " + rule.on());
+        }
+    }
+
+    private void judgeByFormerShapes(Rule rule, Contact contact, List<Former> formers) {
+        for (Former former : formers) {
+            Long sinceMs = former.sinceMs().get(rule.on());
+            if (sinceMs != null) {
+                Bearing bearing = contact.whereabouts.takeBearingTo(former, List.of(rule), budget);
+                bearing.sinceMs = sinceMs;
+                if (conduct.judgeByFormerShape(contact, rule, bearing, former.untilMs())) {
+                    return;
+                }
+            }
         }
     }
 }

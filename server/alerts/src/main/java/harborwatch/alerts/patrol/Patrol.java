@@ -46,6 +46,7 @@ public final class Patrol {
     private final Budget budget = new Budget();
     private final Quota quota;
     private final Debuts debuts;
+    private final FormerShapes formerShapes;
     private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
@@ -74,10 +75,11 @@ public final class Patrol {
         transponders = new Transponders(holds, contacts, receivers, replies);
         quota = new Quota(alerter);
         debuts = new Debuts(shard, tables);
+        formerShapes = new FormerShapes(shard, tables);
         arrears = new Arrears(shard, tables, debuts, alerter, budget);
-        judge = new Judge(holds, transponders, alerter, budget, quota, debuts, arrears::note);
+        judge = new Judge(holds, transponders, alerter, budget, quota, debuts, formerShapes, arrears::note);
         endedWays = new EndedWays(shard, tables);
-        bearers = new Bearers(contacts);
+        bearers = new Bearers(shard, tables, contacts);
         docket = new Docket(contacts, Ways.onTracks(tables), endedWays, bearers, judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
@@ -141,10 +143,12 @@ public final class Patrol {
         boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isPledged(edition);
         if (wasCurrent && !book.equals(before)) {
+            formerShapes.note(edition, before, debuts, nowMs);
             debuts.note(edition, before, nowMs);
         }
         if (isRoundDue && arrears.isEmpty()) {
             debuts.trim(nowMs);
+            formerShapes.trim(nowMs);
         }
         if (isFirst || book.isEmpty()) {
             contacts.noteUnreadUntil(nowMs);
@@ -190,6 +194,7 @@ public final class Patrol {
         }
         contacts.save();
         endedWays.save();
+        bearers.save();
     }
 
     /** True while updates wait for a step with room. */

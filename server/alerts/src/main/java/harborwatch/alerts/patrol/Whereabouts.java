@@ -3,12 +3,14 @@ package harborwatch.alerts.patrol;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.model.Verdict;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ final class Whereabouts {
     /** On the map of the widest figure, the edge that seems nearest may be a quarter further than the nearest. */
     private static final double SURE_PART = 0.75;
 
-    private static final long COST_OF_LISTING = 10;
+    static final long COST_OF_LISTING = 10;
 
     private static final Bearing[] NONE = {};
 
@@ -168,12 +170,17 @@ final class Whereabouts {
         this.pose = pose;
     }
 
-    /** To each zone that the way from the last update may touch, and each that has a hold on the track. They are yet to be taken. */
+    /**
+     * To each zone that the way from the last update may touch, each that has a hold on the track, and some more by their ids. They are
+     * yet to be taken.
+     */
     @SuppressWarnings("ReferenceEquality") // A book that has not changed is the same object.
-    Bearing[] listBearings(Rulebook current, List<Hold> holds, Budget budget) {
+    Bearing[] listBearings(Rulebook current, List<Hold> holds, Set<String> more, Budget budget) {
         slackM = 0;
-        if (book != current || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
-            list(current, holds);
+        if (book != current
+                || !more.isEmpty()
+                || pose.mostMetresFrom(listedLatE7, listedLonE7) > NEAR_M - pose.marginM()) {
+            list(current, holds, more);
             budget.spend(COST_OF_LISTING * bearings.length);
         }
         return bearings;
@@ -182,7 +189,7 @@ final class Whereabouts {
     /** The same, taken at the newest update. That {@code isAhead} if earlier ones, or it, have yet to be judged. */
     Bearing[] takeBearings(Rulebook current, List<Hold> holds, boolean isAhead, Budget budget) {
         if (!isSettledUnder(current)) {
-            for (Bearing bearing : listBearings(current, holds, budget)) {
+            for (Bearing bearing : listBearings(current, holds, Set.of(), budget)) {
                 if (bearing.update(budget) && isAhead) {
                     // It says nothing of the way there.
                     bearing.roomM = 0;
@@ -190,6 +197,26 @@ final class Whereabouts {
             }
         }
         return bearings;
+    }
+
+    /** The ids of the zones that have been redrawn since the last update, and lay near the way from there. */
+    Set<String> findRedrawn(FormerShapes shapes, Budget budget) {
+        if (!hasLast || !shapes.hasAnyAfter(lastMs)) {
+            return Set.of();
+        }
+        S2Point position = pose.position();
+        return shapes.near(position, reachM(position), lastMs, budget);
+    }
+
+    /** The shapes that a zone has had since the last update, but for its present one. */
+    List<FormerShapes.Former> formerShapesOf(Zone zone, FormerShapes shapes) {
+        return hasLast ? shapes.of(zone, lastMs) : List.of();
+    }
+
+    Bearing takeBearingTo(FormerShapes.Former former, List<Rule> rules, Budget budget) {
+        var bearing = new Bearing(new Zone(former.zone(), former.shape(), rules));
+        bearing.take(budget);
+        return bearing;
     }
 
     /** Until when the way from the last update kept clear of a zone's former shapes, or 0. The new shape must not judge that part. */
@@ -293,14 +320,20 @@ final class Whereabouts {
         return Globe.atE7(lastLatE7, lastLonE7);
     }
 
-    private void list(Rulebook current, List<Hold> holds) {
+    private double reachM(S2Point position) {
+        return Math.max(NEAR_M, hasLast ? Globe.metres(last(), position) : 0);
+    }
+
+    private void list(Rulebook current, List<Hold> holds, Set<String> more) {
         book = current;
         listedLatE7 = pose.latE7;
         listedLonE7 = pose.lonE7;
         S2Point position = pose.position();
         isNearPairs = current.hasPairsJudgedNear(position, PAIRS_REACH_M);
-        SortedMap<String, Zone> zones =
-                current.near(position, Math.max(NEAR_M, hasLast ? Globe.metres(last(), position) : 0));
+        SortedMap<String, Zone> zones = current.near(position, reachM(position));
+        for (String id : more) {
+            Optional.ofNullable(current.zone(id)).ifPresent(zone -> zones.put(id, zone));
+        }
         for (Hold hold : holds) {
             Optional.ofNullable(current.rule(hold.rule))
                     .map(current::zoneOf)

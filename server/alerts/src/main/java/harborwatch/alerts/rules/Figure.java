@@ -3,6 +3,8 @@ package harborwatch.alerts.rules;
 import com.google.common.geometry.S2LatLng;
 import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Point;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -62,6 +64,36 @@ public final class Figure {
         edges = new EdgeTree(paths.stream()
                 .map(path -> onMap(dimension == 0 ? List.of(path.getFirst(), path.getFirst()) : path))
                 .toList());
+    }
+
+    private Figure(ByteReader in) {
+        dimension = in.getByte();
+        centre = new S2Point(in.getDouble(), in.getDouble(), in.getDouble());
+        radians = in.getDouble();
+        xAxis = centre.ortho();
+        yAxis = S2Point.crossProd(centre, xAxis);
+        edges = new EdgeTree(Stream.generate(() -> Stream.generate(() -> new Coordinate(in.getDouble(), in.getDouble()))
+                        .limit(in.getCount())
+                        .toArray(Coordinate[]::new))
+                .limit(in.getCount())
+                .toList());
+    }
+
+    static Figure read(ByteReader in) {
+        return new Figure(in);
+    }
+
+    /** Its map, so that it is read back exactly. */
+    void write(ByteWriter out) {
+        List<Coordinate[]> paths = edges.paths();
+        out.putByte(dimension).putDouble(centre.getX()).putDouble(centre.getY()).putDouble(centre.getZ());
+        out.putDouble(radians).putVarint(paths.size());
+        for (Coordinate[] path : paths) {
+            out.putVarint(path.length);
+            for (Coordinate point : path) {
+                out.putDouble(point.x).putDouble(point.y);
+            }
+        }
     }
 
     /** The outline, and then the holes. Each ends where it begins. */

@@ -23,8 +23,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.index.strtree.STRtree;
 
 /** All the standing orders, indexed. A node's workers share one. Immutable and thread-safe. */
 public final class Rulebook {
@@ -36,8 +34,8 @@ public final class Rulebook {
     }
 
     private final Names names;
-    private final STRtree zones = new STRtree();
-    private final STRtree zonesOfPairs = new STRtree();
+    private final ZoneIndex zones;
+    private final ZoneIndex zonesOfPairs;
     private final Map<String, Zone> zonesById = new HashMap<>();
     private final Long2ObjectMap<Rule> rules = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<List<Rule>> listings = new Long2ObjectOpenHashMap<>();
@@ -58,8 +56,10 @@ public final class Rulebook {
                                     .add(rule));
             }
         }
-        zones.build();
-        zonesOfPairs.build();
+        zones = new ZoneIndex(zonesById.values());
+        zonesOfPairs = new ZoneIndex(zonesById.values().stream()
+                .filter(zone -> zone.rules().stream().anyMatch(Rule::isAboutPairs))
+                .toList());
     }
 
     public boolean isEmpty() {
@@ -72,6 +72,10 @@ public final class Rulebook {
 
     public @Nullable Rule rule(long key) {
         return rules.get(key);
+    }
+
+    public @Nullable Zone zone(String id) {
+        return zonesById.get(id);
     }
 
     public @Nullable Zone zoneOf(Rule rule) {
@@ -135,16 +139,12 @@ public final class Rulebook {
     /** The zones with rules that may come within a distance, by id. */
     public SortedMap<String, Zone> near(S2Point position, double distanceM) {
         var found = new TreeMap<String, Zone>();
-        for (Envelope box : Globe.flatten(Globe.boxAround(position, distanceM))) {
-            zones.query(box, zone -> found.put(((Zone) zone).id(), (Zone) zone));
-        }
+        zones.forEachNear(position, distanceM, zone -> found.put(zone.id(), zone));
         return found;
     }
 
     public boolean hasPairsJudgedNear(S2Point position, double distanceM) {
-        return !zonesOfPairs.isEmpty()
-                && Globe.flatten(Globe.boxAround(position, distanceM)).stream()
-                        .anyMatch(box -> !zonesOfPairs.query(box).isEmpty());
+        return zonesOfPairs.hasAnyNear(position, distanceM);
     }
 
     public List<Rule> aboutPairs() {
@@ -165,17 +165,8 @@ public final class Rulebook {
     }
 
     private void add(Zone zone) {
-        if (zone.rules().isEmpty()) {
-            return;
-        }
-        zonesById.put(zone.id(), zone);
-        for (Figure figure : zone.shape().figures()) {
-            for (Envelope box : Globe.flatten(figure.box(zone.shape().radiusM()))) {
-                zones.insert(box, zone);
-                if (zone.rules().stream().anyMatch(Rule::isAboutPairs)) {
-                    zonesOfPairs.insert(box, zone);
-                }
-            }
+        if (!zone.rules().isEmpty()) {
+            zonesById.put(zone.id(), zone);
         }
     }
 }

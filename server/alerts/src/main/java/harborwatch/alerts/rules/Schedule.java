@@ -25,6 +25,10 @@ public record Schedule(long startsMs, long endsMs, Set<DayOfWeek> days, LocalTim
         return timeMs <= startsMs ? this : new Schedule(timeMs, endsMs, days, from, to, clock);
     }
 
+    public Schedule before(long timeMs) {
+        return timeMs >= endsMs ? this : new Schedule(startsMs, timeMs, days, from, to, clock);
+    }
+
     /** From the first moment at which it holds to the last, both included. */
     public record Spell(long fromMs, long toMs) {}
 

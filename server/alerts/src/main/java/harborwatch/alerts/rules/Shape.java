@@ -3,7 +3,10 @@ package harborwatch.alerts.rules;
 import com.google.common.geometry.S2LatLngRect;
 import com.google.common.geometry.S2Point;
 import harborwatch.model.Bbox;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a zone lies: in its figures or within {@code radiusM} of them, and between two altitudes, which may be infinite.
@@ -11,6 +14,18 @@ import java.util.List;
  * @param print differs between shapes
  */
 public record Shape(List<Figure> figures, double radiusM, double minAltM, double maxAltM, long print) {
+    public static Shape read(ByteReader in) {
+        List<Figure> figures =
+                Stream.generate(() -> Figure.read(in)).limit(in.getCount()).toList();
+        return new Shape(figures, in.getDouble(), in.getDouble(), in.getDouble(), in.getLong());
+    }
+
+    public void write(ByteWriter out) {
+        out.putVarint(figures.size());
+        figures.forEach(figure -> figure.write(out));
+        out.putDouble(radiusM).putDouble(minAltM).putDouble(maxAltM).putLong(print);
+    }
+
     public boolean hasArea() {
         return radiusM > 0 || figures.getFirst().dimension() == 2;
     }

@@ -1,21 +1,26 @@
 package harborwatch.alerts.patrol;
 
+import static harborwatch.alerts.patrol.Lookout.at;
 import static harborwatch.alerts.patrol.Lookout.circle;
 import static harborwatch.alerts.patrol.Lookout.rule;
 import static harborwatch.alerts.patrol.Lookout.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.patrol.Lookout.Track;
+import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order.WatchList;
+import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.Shape;
 import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
 import harborwatch.testing.KnownBug;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -385,10 +390,24 @@ final class EvidenceTest {
         assertAlerts(alerts, 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"70,100,0", "70,15,1", "0,100,1"})
+    void norAfterATakeover(int northM, int redrawnS, int alerts) {
+        passAsAZoneIsEnlarged(northM, redrawnS, lookout::takeOver);
+
+        assertAlerts(alerts, 0);
+    }
+
     @Test
-    @KnownBug("redrawn-zone-after-takeover")
-    void norAfterATakeover() {
-        passAsAZoneIsEnlarged(70, 100, lookout::takeOver);
+    @KnownBug("zone-changes-as-its-worker-does")
+    void norIfTheNextWorkerIsTheFirstToGetTheZone() {
+        ship.eastM = -300;
+        lookout.runUntil(0, 180, _ -> {});
+        orderASmallCircle(Map.of());
+        lookout.takeOver();
+        lookout.idleAt(100);
+        ship.eastM = 1_500;
+        lookout.runUntil(180, 180, _ -> {});
 
         assertAlerts(0, 0);
     }
@@ -403,19 +422,67 @@ final class EvidenceTest {
         assertAlerts(1, 0);
     }
 
-    @Test
-    @KnownBug("trimmed-zone-forgets-earlier-passage")
-    void aPassageBeforeItsZoneWasTrimmedIsCalled() {
-        orderASmallCircle(Map.of());
-        ship.eastM = -300;
-        ship.northM = 70;
+    /** The ship passes the first shape between 20 and 40 s. The second has lost its western end, or lies far away. */
+    @ParameterizedTest
+    @CsvSource({"15,2000,0", "100,2000,1", "100,-90,1", "15,90000,0", "100,90000,1"})
+    void aPassageBeforeItsZoneWasTrimmedIsCalled(int redrawnS, int westM, int alerts) {
+        for (Cause on : List.of(Cause.ENTER, Cause.EXIT, Cause.CROSS)) {
+            for (boolean takesOver : List.of(false, true)) {
+                var sea = new Lookout();
+                Track passing = sea.track();
+                sea.order(strip(on, -100, 3_000));
+                passing.northM = -300;
+                sea.runUntil(0, 180, _ -> {});
+                sea.order(strip(on, westM, westM + 3_000));
+                sea.idleAt(redrawnS);
+                if (takesOver) {
+                    sea.takeOver();
+                }
+                sea.runUntil(360, 180, second -> passing.northM = 10 * second - 300);
+
+                assertThat(sea.raised).as("%s, taken over: %s", on, takesOver).hasSize(alerts);
+                assertThat(sea.active).isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10,1", "60,0"})
+    void aZoneThatIsPutAndSoonMovedJudgesOnlyTheTimeBetween(int putS, int alerts) {
+        ship.northM = -300;
         lookout.runUntil(0, 180, _ -> {});
-        lookout.order(zone(circle(10, 1e6), rule(Cause.ENTER, Schedule.ALWAYS, Map.of())));
+        lookout.order(strip(Cause.ENTER, -100, 3_000));
+        lookout.idleAt(putS);
+        lookout.order(strip(Cause.ENTER, 90_000, 93_000));
         lookout.idleAt(100);
-        ship.eastM = 1_500;
+        ship.northM = 1_500;
         lookout.runUntil(180, 180, _ -> {});
 
+        assertAlerts(alerts, 0);
+    }
+
+    /** The zone changes by a little, again and again, as the ship passes. */
+    @ParameterizedTest
+    @CsvSource({"ENTER,2", "ENTER,14", "EXIT,2", "EXIT,14", "CROSS,2", "CROSS,14"})
+    void aZoneThatIsRedrawnAllTheTimeCallsAPassageOnce(Cause on, int everyS) {
+        lookout.runUntil(140, everyS, second -> {
+            lookout.order(strip(on, -100 - (int) second, 3_000));
+            lookout.idleAt(second - 1);
+            ship.northM = 5 * second - 305;
+        });
+
         assertAlerts(1, 0);
+    }
+
+    /** A line from west to east for {@code cross}, and else 100 m on each side of it. */
+    private static Zone strip(Cause on, int westM, int eastM) {
+        Figure figure = on == Cause.CROSS
+                ? Figure.line(List.of(at(westM, 0), at(eastM, 0)))
+                : Figure.polygon(List.of(
+                        List.of(at(westM, -100), at(eastM, -100), at(eastM, 100), at(westM, 100), at(westM, -100))));
+        return zone(
+                new Shape(List.of(figure), 0, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, westM),
+                rule(on, Schedule.ALWAYS, Map.of()));
     }
 
     private void passAsAZoneIsEnlarged(int northM, int redrawnS, Runnable then) {
