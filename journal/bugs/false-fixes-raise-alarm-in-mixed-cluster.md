@@ -6,3 +6,5 @@
 - Test: `RuleAlertsTest.falseFixesRaiseNothingBesideAShardThatDoesNotAnswer`
 
 It came with the fix for [briefly heard ships](briefly-heard-ship-is-not-judged.md), which took 20 s of silence for a denial. Such a track is now judged only once every shard has denied it.
+
+On three real nodes, of which one ran 0.12.0, the false fixes of 48 listed ships now raised nothing.

@@ -7,3 +7,5 @@
 
 The outage counted as her silence, so she was taken to have sunk. One of under three minutes no longer does, if no ship that her shard knew can have come to her place (`Tracing.excuseLoneCasualties`).
 Otherwise a boat at the wreck gives the same plots as she would, and the alarm stays there (`aBoatThatHasComeToTheWreckInAnOutageDoesNotTakeTheAlarm`).
+
+On a real node that was down for 70 s, all six alerts now stayed on the tracks with the plots.

@@ -6,3 +6,5 @@
 - Test: `EvidenceTest.aShipJustOverTheEdgeOfAZoneThatIsRedrawnStillLeavesIt`
 
 What a rule knew of a track was dropped whenever the shape differed. It now goes only if the track was clearly outside the new shape at its last update.
+
+On a real node, the ship now raised both `cross` and `exit`.

@@ -9,3 +9,5 @@ It came with [the rule that finds a casualty alone](alarm-stays-behind-when-comp
 That rule now holds only for a casualty under way. In 1,800 runs of the tracker, with boats 40 to 100 m off that came at 3 to 8 m/s, none sailed off.
 
 Asking instead that the boat could not have come so soon left 31 of those, and left more alarms behind.
+
+On a real node, none of the 128 alarms now sailed off.

@@ -9,3 +9,5 @@ A [former shape](passage-before-a-zone-was-redrawn-raises.md) only decided where
 
 Where the new shape finds no passage, `enter`, `exit` and `cross` now judge by each former one for the time that it held, as they do a zone's last minutes before its hours end. That includes a zone that was
 moved far away. It costs each track one more search of an index for each redrawing since its last update.
+
+On a real node, the case that showed it now raised both `cross` and `enter`.
