@@ -494,10 +494,40 @@ final class RuleAlertsTest {
     }
 
     @Test
+    void soItDoesByAListAndCallsNoShipTwice() {
+        WatchList old = listOf(8, OTHER);
+        order(old);
+        withhold(old, listOf(9, SHIP), listOf(10, "uas:staying"));
+        sailing(0, SHIP, 0).ends();
+        sailing(0, OTHER, 3_000).ends();
+        Ship staying = sailing(0, "uas:staying", 6_000);
+        coast.pass(180_000);
+        coast.rules[0] = coast.rules[1];
+        coast.step();
+        sail(staying, 6_010);
+
+        assertThat(coast.alerts.values())
+                .extracting(Alert::identity)
+                .containsExactlyInAnyOrder(SHIP, OTHER, "uas:staying");
+        assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id);
+    }
+
+    @Test
     @KnownBug("late-rules-miss-pairs-and-lists")
-    void soItDoesByAList() {
-        Rule entry = new Rule(
-                9,
+    void soItDoesByARedrawnZone() {
+        order(zone(1_500, Cause.ENTER));
+        withhold(zone(0, Cause.ENTER));
+        sailing(0, SHIP, -500).ends();
+        coast.pass(180_000);
+        coast.rules[0] = coast.rules[1];
+        coast.step();
+
+        assertThat(coast.alerts).hasSize(1);
+    }
+
+    private static WatchList listOf(long key, String identity) {
+        var entry = new Rule(
+                key,
                 "wanted",
                 Cause.LISTED,
                 Priority.WARNING,
@@ -506,13 +536,7 @@ final class RuleAlertsTest {
                 LongSet.of(),
                 Map.of(),
                 null);
-        withhold(new WatchList(Map.of(Identity.keyOf(SHIP), entry)));
-        sailing(0, SHIP, 0).ends();
-        coast.pass(180_000);
-        coast.rules[0] = coast.rules[1];
-        coast.step();
-
-        assertThat(coast.alerts).hasSize(1);
+        return new WatchList(Map.of(Identity.keyOf(identity), entry));
     }
 
     @Test
@@ -554,21 +578,14 @@ final class RuleAlertsTest {
     }
 
     @Test
-    @KnownBug("many-ended-ways-wait-in-memory")
     void soAreThoseOfThousandsThatEndAtOnce() {
         withhold(zone(0, Cause.ENTER));
-        List<Ship> ships = fleet(2_500);
-        for (int update = 0; update < 16; update++) {
-            ships.forEach(ship -> ship.sailsTo(0));
-            coast.step();
-        }
-        ships.forEach(Ship::ends);
-        coast.step();
-        coast.forgets = true;
-        coast.rules[0] = coast.rules[1];
-        coast.pass(1_000);
+        endAfterLongWaysAndFail(fleet(2_500));
 
         assertThat(coast.alerts.size()).isEqualTo(2_500);
+        for (int table : List.of(Table.WAYS, Table.CONTACTS, Table.ENDED_WAYS)) {
+            assertThat(coast.tracksWithRows(0, table)).as("table %d", table).isEmpty();
+        }
     }
 
     @ParameterizedTest
@@ -588,6 +605,33 @@ final class RuleAlertsTest {
         coast.pass(2_500);
 
         assertThat(coast.alerts).hasSize(alerts);
+    }
+
+    @Test
+    void andNoneOfThemIsCalledAgainForWhatItHadDoneBefore() {
+        Zone old = zones(1, Cause.ENTER)[0];
+        order(old);
+        List<Ship> ships = fleet(2_500);
+        coast.pass(1_000);
+        withhold(old, zone(0, Cause.ENTER));
+        coast.forgets = true;
+        coast.step();
+        coast.forgets = false;
+        endAfterLongWaysAndFail(ships);
+
+        assertThat(coast.alerts.size()).isEqualTo(5_000);
+    }
+
+    private void endAfterLongWaysAndFail(List<Ship> ships) {
+        for (int update = 0; update < 16; update++) {
+            ships.forEach(ship -> ship.sailsTo(0));
+            coast.step();
+        }
+        ships.forEach(Ship::ends);
+        coast.step();
+        coast.forgets = true;
+        coast.rules[0] = coast.rules[1];
+        coast.pass(1_000);
     }
 
     @Test

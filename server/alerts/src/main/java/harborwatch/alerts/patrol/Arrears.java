@@ -1,6 +1,7 @@
 package harborwatch.alerts.patrol;
 
 import harborwatch.alerts.Table;
+import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -34,6 +35,9 @@ final class Arrears {
     private @Nullable Edition lacking;
     private @Nullable Edition missed;
 
+    /** The first that this worker has judged a kept way by. Without one, no entry of a list is known to be missed. */
+    private @Nullable Rulebook oldestBook;
+
     Arrears(int shard, Tables tables, Debuts debuts, Alerter alerter, Budget budget) {
         this.shard = shard;
         this.tables = tables;
@@ -57,6 +61,7 @@ final class Arrears {
         if (lacking == null || (byTrack.size() >= MOST_TRACKS && !byTrack.containsKey(judged.pose.track))) {
             return;
         }
+        oldestBook = oldestBook == null ? lacking.book() : oldestBook;
         Contact copy = byTrack.computeIfAbsent(judged.pose.track, Contact::new);
         if (copy.way.isEmpty()) {
             copy.whereabouts.beginAt(judged.whereabouts.lastJudged());
@@ -82,8 +87,9 @@ final class Arrears {
             return;
         }
         if (missed == null) {
+            Rulebook listedBy = oldestBook == null ? edition.book() : oldestBook;
             missed = new Edition(
-                    edition.book().zonesWith(debuts.newerThan(new ByteReader(judgedBy.payload()).getLong())),
+                    edition.book().partWith(debuts.newerThan(new ByteReader(judgedBy.payload()).getLong()), listedBy),
                     edition.version());
         }
         Judge judge = judgeBy(missed, nowMs);
@@ -108,6 +114,7 @@ final class Arrears {
         }
         if (isEmpty()) {
             tables.delete(JUDGED_BY);
+            oldestBook = null;
             missed = null;
         }
     }

@@ -92,7 +92,7 @@ final class Contacts {
         contact.mayLapse = true;
     }
 
-    /** Its row has left with it. */
+    /** Its row has left with it, or is deleted later. */
     void release(long track) {
         byTrack.remove(track);
     }

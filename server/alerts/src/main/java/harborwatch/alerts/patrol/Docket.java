@@ -56,7 +56,10 @@ final class Docket {
     }
 
     void load(Collection<TableRow> rows) {
-        ways.load(rows, contacts::of).forEach(this::callIfDue);
+        List<TableRow> ofLiving = rows.stream()
+                .filter(row -> !endedWays.keepsRowsOf(row.key().id()))
+                .toList();
+        ways.load(ofLiving, contacts::of).forEach(this::callIfDue);
     }
 
     boolean isEmpty() {
@@ -77,7 +80,9 @@ final class Docket {
             if (left.isEmpty()) {
                 endedWays.delete(over);
             } else {
-                call(new Ended(over.contact(), left, Doubt.NONE));
+                var rest = new Ended(over.contact(), left, Doubt.NONE);
+                endedWays.putFirst(rest);
+                ended.add(rest);
             }
             if (!isDouble) {
                 alerter.lose(over.contact().pose.track);
@@ -130,13 +135,21 @@ final class Docket {
         }
     }
 
-    /** For a track that no other here takes the place of. */
+    /** Deletes the contact of a track that no other here takes the place of. */
     void close(Contact over, boolean goesOnElsewhere) {
         boolean isDue = due.remove(over);
         Doubt doubt = isDue ? Doubt.NONE : wasAnObject(over) ? Doubt.DOUBLE : Doubt.STRAY;
-        List<Pose> way = ways.take(over);
+        List<Pose> way = Ways.of(over);
         bearers.noteEnded(over);
-        if (!goesOnElsewhere && !way.isEmpty() && (doubt != Doubt.STRAY || over.pose.identity != Identity.NONE)) {
+        boolean isCalled =
+                !goesOnElsewhere && !way.isEmpty() && (doubt != Doubt.STRAY || over.pose.identity != Identity.NONE);
+        if (isCalled && !endedWays.hasRoom()) {
+            contacts.release(over.pose.track);
+        } else {
+            var _ = ways.take(over);
+            contacts.delete(over);
+        }
+        if (isCalled) {
             call(new Ended(over, way, doubt));
         }
     }

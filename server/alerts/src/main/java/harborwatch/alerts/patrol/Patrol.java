@@ -78,9 +78,10 @@ public final class Patrol {
         formerShapes = new FormerShapes(shard, tables);
         arrears = new Arrears(shard, tables, debuts, alerter, budget);
         judge = new Judge(holds, transponders, alerter, budget, quota, debuts, formerShapes, arrears::note);
-        endedWays = new EndedWays(shard, tables);
+        Ways ways = Ways.onTracks(tables);
+        endedWays = new EndedWays(shard, tables, contacts, ways);
         bearers = new Bearers(shard, tables, contacts);
-        docket = new Docket(contacts, Ways.onTracks(tables), endedWays, bearers, judge, budget, alerter);
+        docket = new Docket(contacts, ways, endedWays, bearers, judge, budget, alerter);
         contacts.load(tables.rows(Table.CONTACTS));
     }
 
@@ -246,8 +247,8 @@ public final class Patrol {
     /** Its alerts follow by themselves. */
     private void bequeath(Contact over, Heirs heirs) {
         long next = heirs.of(over.pose.track);
-        contacts.delete(over);
         if (heirs.isHere(next)) {
+            contacts.delete(over);
             Contact heir = contacts.of(next);
             heir.former = over.pose.track;
             heir.receiver = heir.receiver == null ? over.receiver : heir.receiver;
@@ -277,7 +278,6 @@ public final class Patrol {
             for (Contact contact : List.copyOf(contacts.all())) {
                 if (contact.holds.isEmpty()) {
                     docket.close(contact, true);
-                    contacts.delete(contact);
                 }
             }
         }

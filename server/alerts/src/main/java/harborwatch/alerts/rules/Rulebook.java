@@ -105,16 +105,21 @@ public final class Rulebook {
                                 != former.shape().print());
     }
 
-    /** A book with no lists, and only some of the zones' rules. */
-    public Rulebook zonesWith(Predicate<Rule> isWanted) {
-        return new Rulebook(
-                zonesById.values().stream()
-                        .map(zone -> new Zone(
-                                zone.id(),
-                                zone.shape(),
-                                zone.rules().stream().filter(isWanted).toList()))
-                        .toList(),
-                names);
+    /** A book with only some of the zones' rules, and the lists' entries that another lacks. */
+    public Rulebook partWith(Predicate<Rule> isWanted, Rulebook other) {
+        var orders = new ArrayList<Order>();
+        for (Zone zone : zonesById.values()) {
+            orders.add(new Zone(
+                    zone.id(),
+                    zone.shape(),
+                    zone.rules().stream().filter(isWanted).toList()));
+        }
+        for (Long2ObjectMap.Entry<List<Rule>> listing : listings.long2ObjectEntrySet()) {
+            listing.getValue().stream()
+                    .filter(entry -> other.rule(entry.key()) == null)
+                    .forEach(entry -> orders.add(new WatchList(Map.of(listing.getLongKey(), entry))));
+        }
+        return new Rulebook(orders, names);
     }
 
     Collection<Zone> zones() {
