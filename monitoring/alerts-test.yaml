@@ -35,6 +35,7 @@ tests:
       - {series: 'harborwatch_disk_size_bytes{instance="a"}', values: 1e11x71}
       - {series: 'harborwatch_disk_free_bytes{instance="a"}', values: 5e10x30 5e9x40}
       - {series: 'harborwatch_observations_lifetime_seconds', values: 10000x30 5000x40}
+      - {series: 'harborwatch_webhook_lag_seconds', values: 35x30 65+30x40}
       - {series: 'harborwatch_backup_age_seconds', values: 3600x30 100000x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 15m, exp_samples: []}
@@ -63,6 +64,7 @@ tests:
           - {labels: '{alertname="ClusterUnreachable"}', value: 1}
           - {labels: '{alertname="DiskLow"}', value: 1}
           - {labels: '{alertname="HistoryShort"}', value: 1}
+          - {labels: '{alertname="WebhookFailing"}', value: 1}
           - {labels: '{alertname="BackupOverdue"}', value: 1}
           - {labels: '{alertname="BackupFallsBehind"}', value: 1}
           - {labels: '{alertname="SensorSilent"}', value: 1}

@@ -185,6 +185,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} cannot keep the archive up to date, or has found a damaged object there.'
           action: Run `harbor-watch status` against that node. Mend the store before the nodes' disks fill.
+      - alert: WebhookFailing
+        expr: min(harborwatch_webhook_lag_seconds) > 90
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A webhook has lacked some alerts for {{ $value | humanizeDuration }}.'
+          action: Find it by `delivered_until` in `GET /v1/webhooks`. The nodes log why as `webhook-failed`.
       - alert: BackupOverdue
         expr: min(harborwatch_backup_age_seconds) > 26 * 3600
         for: 15m

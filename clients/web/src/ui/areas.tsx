@@ -17,6 +17,7 @@ import { supervises, useEdits } from './editing';
 import { focusMap } from './keys';
 import { Modal } from './modal';
 import { Passages } from './passages';
+import { SteadyList } from './steady-list';
 import { WatchLists } from './watch-lists';
 import { ZoneForm } from './zone-form';
 
@@ -76,11 +77,11 @@ function Lists() {
       <div class="areas">
         <h3>Sectors</h3>
         {sectors.value.length === 0 && <p class="quiet">There are none, so every alert sounds on every screen.</p>}
-        <ul>
+        <SteadyList label="Sectors">
           {sectors.value.map((sector) => (
             <SectorRow key={sector.name} sector={sector} edit={edit} />
           ))}
-        </ul>
+        </SteadyList>
         <h3>Zones in view</h3>
         {zones.value.length >= MOST_ZONES_SHOWN && <p class="problem">There are more. Zoom in to see them.</p>}
         <ul>

@@ -118,7 +118,7 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
 export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }) {
   const { edit, outcome } = useEdits();
   const properties = useSignal(zone.properties);
-  const { name = '', radius_m, rules = [] } = properties.value;
+  const { name = '', rules = [] } = properties.value;
   const change = (changes: Zone['properties']) => (properties.value = { ...properties.peek(), ...changes });
   const id = useSignal(zone.id);
   const bounds = boundsOf(zone.properties);
@@ -146,7 +146,8 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
               min={0}
               step="any"
               required={zone.geometry.type === 'Point'}
-              value={radius_m}
+              // Writing the number back would drop a point that has just been typed.
+              defaultValue={zone.properties.radius_m}
               onInput={(event) => change({ radius_m: event.currentTarget.valueAsNumber || undefined })}
             />
           </label>

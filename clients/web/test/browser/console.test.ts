@@ -433,6 +433,11 @@ test('thinned and closed water is hatched and announced, until the overload is o
       .flat()
       .flatMap((degrees) => fixed(4, Math.round(degrees * 1e7)));
   const areas = [5, 2, 1, ...corners(23.1), 2, ...corners(23.2)];
+  // The picture below has no tracks. After a slow moment, those of the last one would count as lost in an outage.
+  const emptied = page.waitForResponse((reply) => reply.url().includes('/v1/view?') && reply.ok());
+  await visit(EMPTY_VIEW);
+  await emptied;
+  await soon(textOf('.legend .count')).toBe('0 tracks');
   await page.route('**/v1/view?*overload=true*', (route) =>
     route.fulfill({
       body: Buffer.concat([framed(message(1, Date.now(), [0, 0, ...areas])), framed(message(2, Date.now()))]),

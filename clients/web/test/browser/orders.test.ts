@@ -296,3 +296,31 @@ test("a sector's new shape does not undo a colleague's", async () => {
   await click(page, 'Sector');
   await soon(firstLon).toBeGreaterThan(19);
 });
+
+test('a radius that is typed key by key keeps its point', async () => {
+  await saveZones(desk.cluster, circle('berth', 25, 20, { name: 'Berth' }));
+  const page = await openAreas(25);
+  await click(page, 'Edit');
+  await page.getByLabel('Radius, m').clear();
+  await page.keyboard.type('100.05', { delay: 100 });
+  await click(page, 'Save');
+  await soon(propertiesOf('berth')).toMatchObject({ radius_m: 100.05 });
+});
+
+test('a double click takes a sector, and signing out with a token gives it up', async () => {
+  await desk.cluster.save('/v1/sectors/East', '{"corners":[[30,19],[31,19],[30,20]]}');
+  const holder = async () =>
+    (await desk.cluster.read<{ sectors: Sector[] }>('/v1/sectors')).sectors.find(({ name }) => name === 'East')?.held;
+  const page = await desk.open('at=26,20,12', undefined, 1, await desk.cluster.issue('Anna', 'officer'));
+  await click(page, 'Areas');
+  const button = page.locator('.areas li', { hasText: 'East' }).getByRole('button');
+  await button.click();
+  await soon(() => button.innerText()).toBe('Leave');
+  await button.dispatchEvent('click', { detail: 2 });
+  await soon(textOf(page, '.areas > [role=status]')).toBe('Saved.');
+  expect(await holder()).toMatchObject({ by: 'Anna' });
+
+  await click(page, 'Close');
+  await click(page, 'Sign out');
+  await soon(holder).toBeUndefined();
+});

@@ -163,6 +163,7 @@ final class HttpFront implements AutoCloseable {
         overflow = data.overflow();
         oldAlerts = data.oldAlerts();
         webhooks = new WebhookSender(data.alerts(), oldAlerts, cluster.controller(), data.names(), clock);
+        webhooks.measureIn(metrics);
         archive = new ArchiveKeeper(
                 data.history(),
                 data.alerts(),
@@ -183,6 +184,7 @@ final class HttpFront implements AutoCloseable {
                 cluster.controller(),
                 track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
                 clock);
+        var sectors = new SectorEndpoints(cluster.controller(), tokens, clock);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -234,7 +236,7 @@ final class HttpFront implements AutoCloseable {
                 new IncidentEndpoint(
                         data.history(), data.alerts(), oldAlerts, data.names(), deeds, cluster.controller(), clock),
                 new PassageEndpoint(data.history(), data.names()),
-                new SectorEndpoints(cluster.controller(), tokens, clock),
+                sectors,
                 notes,
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
@@ -249,7 +251,7 @@ final class HttpFront implements AutoCloseable {
                 new AdminEndpoints(cluster, overflow::doWithout),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
                 new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
-                new SignInEndpoints(sessions, isFinalized),
+                new SignInEndpoints(sessions, isFinalized, sectors::leaveAll),
                 auditLog,
                 pauses,
                 new MonitoringEndpoints(

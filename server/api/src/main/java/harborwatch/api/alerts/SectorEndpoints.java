@@ -135,6 +135,13 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
         return registry.update(HOLDERS, Map.of(name, Replies.JSON.writeValueAsString(holder)), Set.of());
     }
 
+    public CompletableFuture<Void> leaveAll(Grant caller) {
+        return registry.sync()
+                .thenCompose(_ -> CompletableFuture.allOf(registry.table(HOLDERS).keySet().stream()
+                        .map(name -> leave(name, caller))
+                        .toArray(CompletableFuture[]::new)));
+    }
+
     /** One who has been relieved meanwhile must not take it from the relief. */
     private CompletableFuture<Void> leave(String name, Grant caller) {
         String row = registry.table(HOLDERS).get(name);

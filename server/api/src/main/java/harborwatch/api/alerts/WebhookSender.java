@@ -15,6 +15,8 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -93,6 +95,21 @@ public final class WebhookSender {
         hooks.forEach((name, setting) -> deliveries.computeIfAbsent(name, _ -> new Delivery(name, setting)));
         return CompletableFuture.allOf(
                 deliveries.values().stream().map(Delivery::goOn).toArray(CompletableFuture[]::new));
+    }
+
+    public void measureIn(PrometheusRegistry metrics) {
+        GaugeWithCallback.builder()
+                .name("harborwatch_webhook_lag_seconds")
+                .help("How far the slowest webhook is behind. Under a minute is usual, and it is 0 with none.")
+                .callback(gauge -> gauge.call(lagMs() / 1e3))
+                .register(metrics);
+    }
+
+    long lagMs() {
+        return registry.table(Webhook.TABLE).entrySet().stream()
+                .mapToLong(
+                        row -> clock.millis() - savedProgress(registry, row.getKey(), Webhook.decode(row.getValue())))
+                .reduce(0, Math::max);
     }
 
     /** A text that only mentions distress has that cause too. */

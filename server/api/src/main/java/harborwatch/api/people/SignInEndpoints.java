@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -59,10 +60,13 @@ public final class SignInEndpoints implements Endpoints {
 
     private final Sessions sessions;
     private final BooleanSupplier isAllowed;
+    private final Function<Grant, CompletableFuture<Void>> leaveSectors;
     private final SignInRoom signIns = new SignInRoom();
 
     /** {@code isAllowed} is whether all nodes can read a session's token. */
-    public SignInEndpoints(Sessions sessions, BooleanSupplier isAllowed) {
+    public SignInEndpoints(
+            Sessions sessions, BooleanSupplier isAllowed, Function<Grant, CompletableFuture<Void>> leaveSectors) {
+        this.leaveSectors = leaveSectors;
         this.sessions = sessions;
         this.isAllowed = isAllowed;
     }
@@ -132,12 +136,12 @@ public final class SignInEndpoints implements Endpoints {
                         request, session.grant(), () -> Replies.json(request, Map.of("token", session.token()))));
     }
 
-    /** A token that an admin issued is not its holder's to end. */
+    /** A token that an admin issued is not its holder's to end, so its sectors would not lapse by themselves. */
     private void signOut(RoutingContext request) {
         Grant caller = Routes.caller(request);
         replyAfter(
                 request,
-                caller.isSession() ? sessions.end(caller, "its person signed out") : CompletableFuture.allOf());
+                caller.isSession() ? sessions.end(caller, "its person signed out") : leaveSectors.apply(caller));
     }
 
     private static void replyAfter(RoutingContext request, CompletableFuture<Void> done) {

@@ -73,7 +73,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: signOut
-      summary: Ends the caller's session. Any other token stays valid.
+      summary: Ends the caller's session. Any other token stays valid, and leaves its sectors.
       responses:
         '200': {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,28 @@ class WebhookSenderTest {
         senderAt(new AtomicLong(NOW)).send(0).join();
 
         assertThat(received()).containsExactly("fff");
+    }
+
+    @Test
+    void aWebhookThatFailsOrRejectsAnAlertIsReportedAsBehindUntilItHasAll() {
+        var nowMs = new AtomicLong(NOW);
+        WebhookSender sender = senderAt(nowMs);
+        LongSupplier lagAfterAWhile = () -> {
+            for (int round = 0; round < 60; round++, nowMs.addAndGet(5_000)) {
+                sender.send(0).join();
+            }
+            return sender.lagMs();
+        };
+        assertThat(lagAfterAWhile.getAsLong()).isLessThan(60_000);
+
+        isUnreachable = true;
+        shards.alerts.add(FakeShards.closedAt(0xfff, nowMs.get()));
+        assertThat(lagAfterAWhile.getAsLong()).isGreaterThanOrEqualTo(300_000);
+        isUnreachable = false;
+        rejected = "fff";
+        assertThat(lagAfterAWhile.getAsLong()).isGreaterThanOrEqualTo(600_000);
+        rejected = "";
+        assertThat(lagAfterAWhile.getAsLong()).isLessThan(60_000);
     }
 
     private WebhookSender senderAt(AtomicLong nowMs) {
