@@ -54,5 +54,4 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A worker of 0.12.0 may drop an added shard's briefing. Undoing `identify` may leave an alert with the other caller's position. One trail had a gap of 24 s under short pauses.
 - `Overflow.catchUp` deletes unlisted bundles after ten minutes, which after a rewind may be the last copies. A full audit log may refuse an acknowledgement or a sign-out.
 - Before `finalize`, a drawn era has only 80 terms, so many elections could cross into another. Rewinds of several nodes have had no independent test since that change.
-- Passages may omit a slow reporter that the export has. An untimed backlog at 4,800 baud may be dated piecemeal. Two UDP senders that start together may share a flow, and two radars that reconnect may swap their clocks.
-- An ASTERIX radar may borrow the site of a quiet one with its SAC and SIC. A failing webhook raises no alert.
+- Passages may omit a slow reporter that the export has. Two marine radars with no tags that reconnect from one host may swap their sensors' names.

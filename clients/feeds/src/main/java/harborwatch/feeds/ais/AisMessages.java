@@ -204,7 +204,7 @@ final class AisMessages {
             if (isText(bits)) {
                 onWord(mmsi(bits), receivedMs, undated(bits, source).onDated);
             } else if (out.sender().isInBurst()) {
-                hold(undated(bits, source), receivedMs);
+                hold(undated(bits, source), receivedMs, emergency(bits) != Emergency.NONE);
             } else {
                 onDated(bits, source, dateLive(fix(bits), receivedMs), place);
             }
@@ -227,7 +227,7 @@ final class AisMessages {
             onDated.accept(saidMs);
         };
         if (out.sender().isInBurst()) {
-            hold(new Undated(unplaced(mmsi), inOrder), arrivalMs);
+            hold(new Undated(unplaced(mmsi), inOrder), arrivalMs, true);
         } else {
             inOrder.accept(dateLive(unplaced(mmsi), arrivalMs));
         }
@@ -246,10 +246,14 @@ final class AisMessages {
         return timeMs;
     }
 
-    private void hold(Undated message, long arrivalMs) {
+    private void hold(Undated message, long arrivalMs, boolean isUrgent) {
         Link link = link();
         if (link.burst.isEmpty()) {
             link.sender.atEndOfBurst(() -> dateBurst(link));
+            link.sender.prolongBurstWhile(() -> link.clock.isFirstBurstGaining(link.arrivals));
+        }
+        if (isUrgent) {
+            link.sender.prolongBurstWhile(() -> false);
         }
         link.burst.add(message);
         link.arrivals.add(new LinkClock.Arrival(message.fix, arrivalMs));
@@ -326,13 +330,17 @@ final class AisMessages {
     /** A beacon sends before it has a fix, and after it has lost one. */
     private void onNoPosition(Bits bits, String source, long timeMs, Supplier<String> where) {
         String identity = AisValues.identity(mmsi(bits));
-        Emergency emergency =
-                Condition.emergency(AisValues.condition(Identity.keyOf(identity), status(bits), Double.NaN));
+        Emergency emergency = emergency(bits);
         if (emergency == Emergency.NONE || mmsi(bits) == 0) {
             out.skip(AisValues.NOT_AVAILABLE, where);
         } else {
             out.signals().report(sensor(source), identity, emergency, timeMs, where);
         }
+    }
+
+    private static Emergency emergency(Bits bits) {
+        long identity = Identity.keyOf(AisValues.identity(mmsi(bits)));
+        return Condition.emergency(AisValues.condition(identity, status(bits), Double.NaN));
     }
 
     private Sensor sensor(String source) {

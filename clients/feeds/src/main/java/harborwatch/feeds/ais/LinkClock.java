@@ -30,6 +30,7 @@ final class LinkClock {
     /** A link that gains nothing in this time is not catching up. */
     private static final long PROGRESS_EVERY_MS = 10_000;
 
+    private static final long LONGEST_FIRST_BURST_MS = 30_000;
     private static final int MANY = 8;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
@@ -44,6 +45,7 @@ final class LinkClock {
     /** Above zero only while a backlog comes in. */
     private long delayMs;
 
+    private long firstGainMs;
     private long checkedAtMs;
     private long checkedDelayMs;
 
@@ -70,6 +72,21 @@ final class LinkClock {
             }
         }
         return remember(arrival, timeMs);
+    }
+
+    /**
+     * Whether a link's first burst has gained on the present since the last call. No ship is known yet that could tell in
+     * which minute it lies, so only its end can.
+     */
+    boolean isFirstBurstGaining(List<Arrival> burst) {
+        long tookMs = burst.size() < MANY ? 0 : burst.getLast().atMs - burst.getFirst().atMs;
+        if (!lastFixes.isEmpty() || tookMs <= 0 || tookMs > LONGEST_FIRST_BURST_MS) {
+            return false;
+        }
+        long[] times = followSeconds(burst, burst.getLast().atMs);
+        long beforeMs = firstGainMs;
+        firstGainMs = middle(times, times.length - 3) - middle(times, 0) - tookMs;
+        return firstGainMs - beforeMs > SPREAD_MS / 2;
     }
 
     /** Dates reports that came together, after a silence that began at {@code sinceMs}. */

@@ -53,14 +53,16 @@ final class Platforms {
         String plain = talker.source().isEmpty() ? talker.host() : talker.source();
         List<RadarTargets> all = namesakes.computeIfAbsent(plain, _ -> new ArrayList<>());
         var radar = new RadarTargets(out, plain);
-        int free = 0;
-        while (free < all.size()
-                && (all.get(free).isAtWork(nowMs) || !all.get(free).input().equals(out.input()))) {
-            free++;
-        }
-        if (free < all.size()) {
-            radar.continueFrom(all.get(free));
-            radars.values().remove(all.set(free, radar));
+        List<RadarTargets> gone = all.stream()
+                .filter(each -> !each.isAtWork(nowMs) && each.input().equals(out.input()))
+                .toList();
+        if (!gone.isEmpty()) {
+            RadarTargets before = gone.getFirst();
+            if (gone.stream().anyMatch(other -> other.clock.disagreesWith(before.clock))) {
+                gone.forEach(each -> each.isClockInDoubt = true);
+            }
+            radar.continueFrom(before);
+            radars.values().remove(all.set(all.indexOf(before), radar));
         } else {
             all.add(radar);
             all.sort(Comparator.comparing(RadarTargets::input));

@@ -33,6 +33,10 @@ final class RadarClock {
         gainedAtMs = before.gainedAtMs;
     }
 
+    boolean disagreesWith(RadarClock other) {
+        return isKnown() && other.isKnown() && Math.abs(slowMs - other.slowMs) > JITTER_MS;
+    }
+
     boolean isKnown() {
         return lastMs != NO_TIME;
     }

@@ -62,6 +62,9 @@ public final class RadarTargets {
     final RadarClock clock = new RadarClock();
     long heardMs;
 
+    /** It has gone with a namesake whose clock differs, and whichever comes back could be either. */
+    boolean isClockInDoubt;
+
     /** It changes if a namesake appears that comes before it. */
     volatile String name;
 
@@ -81,7 +84,9 @@ public final class RadarTargets {
 
     /** What an earlier connection has shown of the radar tells a backlog on this one from a wrong clock. */
     void continueFrom(RadarTargets before) {
-        clock.continueFrom(before.clock);
+        if (!before.isClockInDoubt) {
+            clock.continueFrom(before.clock);
+        }
         pace.continueFrom(before.pace);
     }
 

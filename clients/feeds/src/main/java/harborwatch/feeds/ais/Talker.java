@@ -12,7 +12,7 @@ import harborwatch.feeds.decode.Decoding;
  */
 record Talker(String input, String link, String source, String id) {
     String host() {
-        return link.substring(0, Math.max(0, link.lastIndexOf(':')));
+        return Decoding.hostOf(link);
     }
 
     Talker onAnyPort() {

@@ -23,9 +23,9 @@ final class Reports {
     private static final Skip SERVICE_MESSAGE = Skip.noPosition("a radar's north marker, sector or status message");
     private static final Skip BAD_TIME = Skip.damaged("the time of day is missing or beyond 24 hours");
 
-    private record Held(Source source, byte[] bytes, long timeMs, String place) {}
+    private record Held(Source source, String host, byte[] bytes, long timeMs, String place) {}
 
-    /** By sensor, the source that last announced a site on any of a feed's sockets. */
+    /** By host and sensor, the source that last announced a site on any of a feed's sockets. */
     private record Announcers(Map<String, Source> bySensor) {}
 
     private final Map<String, Source> announcers;
@@ -102,6 +102,7 @@ final class Reports {
     }
 
     private void onServiceMessage(DataRecord record, Source radar, long timeMs) {
+        radar.hasServiceMessages = true;
         int type = record.has(0) ? record.unsigned(0, 0, 1) : 0;
         if (record.has(41)) {
             radar.antenna.statePeriod(record.unsigned(41, 0, 2) * 1000.0 / 128);
@@ -115,7 +116,7 @@ final class Reports {
             boolean wasUnknown = radar.frame() == null;
             double lat = record.signed(120, 2, 3) * Targets.DEGREES_24;
             radar.announce(new Site(lat, record.signed(120, 5, 3) * Targets.DEGREES_24, record.signed(120, 0, 2)));
-            announcers.put(radar.sensor.name(), radar);
+            announcers.put(Decoding.hostOf(out.link()) + " " + radar.sensor.name(), radar);
             if (wasUnknown && radar.frame() != null) {
                 held.stream().filter(plot -> plot.source.equals(radar)).forEach(this::release);
                 held.removeIf(plot -> plot.source.equals(radar));
@@ -127,7 +128,7 @@ final class Reports {
     private void onPlot(DataRecord record, Source radar, long timeMs) {
         radar.hasPlots = true;
         if (radar.frame() == null) {
-            var plot = new Held(radar, record.copyOfBytes(), timeMs, place.get());
+            var plot = new Held(radar, Decoding.hostOf(out.link()), record.copyOfBytes(), timeMs, place.get());
             held.add(plot);
             heldBytes += plot.bytes.length;
         } else {
@@ -143,7 +144,7 @@ final class Reports {
 
     private void release(Held plot) {
         heldBytes -= plot.bytes.length;
-        plot.source.borrowSite(announcers.get(plot.source.sensor.name()));
+        plot.source.borrowSite(announcers.get(plot.host + " " + plot.source.sensor.name()));
         var record = new DataRecord();
         record.locate(Category.CAT048, plot.bytes, 0, plot.bytes.length);
         targets.plot(record, plot.source, plot.timeMs, plot::place);

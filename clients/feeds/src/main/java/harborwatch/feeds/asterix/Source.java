@@ -19,6 +19,7 @@ final class Source {
     final Skip siteUnknown;
     final TargetNumbers numbers = new TargetNumbers();
     volatile boolean hasPlots;
+    boolean hasServiceMessages;
 
     private final boolean siteIsGiven;
     private final long[] recentPlots = new long[REMEMBERED_PLOTS];
@@ -41,10 +42,10 @@ final class Source {
 
     @Nullable
     SiteFrame frame() {
-        return frame != null || lender == null || lender.hasPlots ? frame : lender.frame;
+        return frame != null || lender == null || lender.hasPlots || hasServiceMessages ? frame : lender.frame;
     }
 
-    /** A radar may send its site to another socket than its plots. A namesake with plots of its own is another radar. */
+    /** A radar may send its site to another socket than its plots. Two that both send either are two radars. */
     void borrowSite(@Nullable Source namesake) {
         lender = namesake;
     }

@@ -121,6 +121,11 @@ public final class Decoding {
         return arrivalMs;
     }
 
+    /** Of a link as {@link #link} gives it. */
+    public static String hostOf(String link) {
+        return link.substring(0, Math.max(0, link.lastIndexOf(':')));
+    }
+
     public void setArrival(long timeMs) {
         arrivalMs = timeMs;
     }

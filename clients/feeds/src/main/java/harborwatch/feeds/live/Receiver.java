@@ -41,7 +41,7 @@ final class Receiver implements Sink {
     private static final Logger log = LoggerFactory.getLogger(Receiver.class);
     private static final int MAX_DATAGRAM_BYTES = 65_535;
     private static final long SILENCE_MS = 3_000;
-    /** A burst ends with a pause this long. */
+    /** A burst ends with a pause this long, except one of NMEA, whose lines may take longer. */
     private static final int PAUSE_MS = 100;
 
     /** Long enough for a lost packet to be sent again, and for a line to pass at 4,800 baud. */
@@ -120,7 +120,7 @@ final class Receiver implements Sink {
     private void receive(DatagramSocket socket) throws IOException {
         var datagrams = new Datagrams(decoding, named, this::onFormat);
         var packet = new DatagramPacket(new byte[MAX_DATAGRAM_BYTES], MAX_DATAGRAM_BYTES);
-        var senders = new UdpSenders<>(Flow::new);
+        var senders = new UdpSenders<>(Flow::new, Flow::expectBacklog);
         while (true) {
             packet.setLength(MAX_DATAGRAM_BYTES);
             socket.setSoTimeout(patienceMs());
@@ -223,7 +223,10 @@ final class Receiver implements Sink {
 
     /** How long the whole input must pause for something to be let go, or zero if nothing waits. */
     private int patienceMs() {
-        return !inBurst.isEmpty() ? PAUSE_MS : decoding.isHolding() ? REST_MS : 0;
+        if (inBurst.isEmpty()) {
+            return decoding.isHolding() ? REST_MS : 0;
+        }
+        return format == Format.AIS ? REST_MS : PAUSE_MS;
     }
 
     private void onPause() {
@@ -268,10 +271,20 @@ final class Receiver implements Sink {
             decoding.setSender(sender);
         }
 
+        void expectBacklog() {
+            if (!sender.isInBurst()) {
+                lastArrivalMs = feed.clock().millis() - LONGEST_BACKLOG_MS;
+            }
+        }
+
         void endBurstIfDue() {
             if (Math.abs(decoding.arrivalMs() - lastArrivalMs) >= REST_MS) {
                 endBurst(true);
             } else if (Math.abs(lastArrivalMs - burstFromMs) >= LONGEST_BURST_MS) {
+                if (sender.prolongsBurst()) {
+                    burstFromMs = lastArrivalMs;
+                    return;
+                }
                 long sinceMs = sender.earliestMs();
                 endBurst(false);
                 if (foundBacklog) {

@@ -35,25 +35,36 @@ final class AsterixDecoderTest {
 
     private final RadarBlocks radar = new RadarBlocks(25 << 8 | 12, SITE);
     private final byte[] north = radar.northMarker(NOON, PERIOD_MS);
+    private final byte[] sixTurns = Heard.join(IntStream.range(0, 6)
+            .mapToObj(turn -> radar.plot(NOON + turn * PERIOD_MS, 43.5, 16.5, 0, 0))
+            .toArray(byte[][]::new));
 
     @ParameterizedTest
     @CsvSource({"false,6", "true,0"})
     void aSiteOnAnotherSocketServesUnlessThatHasPlotsToo(boolean hasPlots, int placed) throws IOException {
         var shared = new Shared();
-        var heard = new Heard();
-        byte[] plots = Heard.join(IntStream.range(0, 6)
-                .mapToObj(turn -> radar.plot(NOON + turn * PERIOD_MS, 43.5, 16.5, 0, 0))
-                .toArray(byte[][]::new));
-        for (Heard socket : List.of(new Heard(), heard)) {
-            byte[] bytes = socket.equals(heard) ? plots : hasPlots ? Heard.join(north, plots) : north;
-            AnyFormat.decode(
-                    new ByteArrayInputStream(bytes),
-                    null,
-                    new Decoding(DecodeOptions.NONE, LocalDate.of(2024, 3, 15), shared, "udp", socket),
-                    _ -> {});
-        }
+        heardOn("", shared, hasPlots ? Heard.join(north, sixTurns) : north);
+
+        assertThat(heardOn("", shared, sixTurns).times()).hasSize(placed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.2:2, false, 6", "127.0.0.3:2, false, 0", "127.0.0.2:2, true, 0"})
+    void norDoesItServeARadarOnAnotherHostOrWithItsOwnAntenna(String link, boolean turns, int placed)
+            throws IOException {
+        var shared = new Shared();
+        heardOn("127.0.0.2:1", shared, north);
+        Heard heard = heardOn(link, shared, turns ? Heard.join(radar.sectorCrossing(NOON, 90), sixTurns) : sixTurns);
 
         assertThat(heard.times()).hasSize(placed);
+    }
+
+    private static Heard heardOn(String link, Shared shared, byte[] bytes) throws IOException {
+        var heard = new Heard();
+        var decoding = new Decoding(DecodeOptions.NONE, LocalDate.of(2024, 3, 15), shared, "udp", heard);
+        decoding.setLink(link);
+        AnyFormat.decode(new ByteArrayInputStream(bytes), null, decoding, _ -> {});
+        return heard;
     }
 
     @Test

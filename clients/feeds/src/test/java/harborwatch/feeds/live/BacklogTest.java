@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.client.HarborClient;
 import harborwatch.feeds.Heard;
+import harborwatch.feeds.ais.AisDecoder;
 import harborwatch.feeds.ais.AisSentences;
 import harborwatch.feeds.decode.DecodeOptions;
+import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Degrees;
 import harborwatch.model.Verdict;
+import harborwatch.testing.KnownBug;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +27,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -30,6 +35,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -293,6 +299,102 @@ final class BacklogTest {
         assertTrueTimes(100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "2", "40"})
+    void aNewSendersBacklogKeepsItsTimesBesideAnotherOnItsHost(int othersDatagrams) throws Exception {
+        try (var port = new Port()) {
+            for (int each = 0; each < othersDatagrams; each++) {
+                port.add(74_000 - 1_000L * each, new InetSocketAddress("127.0.0.2", 1), HEADING);
+            }
+            for (int at = 0; at < 100_000; at += 1_000) {
+                port.add(Math.max(at, 75_000), new InetSocketAddress("127.0.0.2", 2), ais(1 + at / 1000 % 10, at, at));
+            }
+            run(port::readInto);
+        }
+
+        assertTrueTimes(100);
+    }
+
+    @Test
+    void besideOneThatChangesItsPortsAllButItsFirstThreeDatagramsDo() throws Exception {
+        beginBesideOneThatChangesItsPorts(3);
+
+        assertTrueTimes(97);
+    }
+
+    @Test
+    @KnownBug("first-datagrams-beside-changing-ports")
+    void andSoDoThoseThree() throws Exception {
+        beginBesideOneThatChangesItsPorts(0);
+
+        assertTrueTimes(100);
+    }
+
+    private void beginBesideOneThatChangesItsPorts(int emptyDatagrams) throws Exception {
+        try (var port = new Port()) {
+            for (int at = 0; at < 100_000; at += 1_000) {
+                port.add(at, new InetSocketAddress("127.0.0.2", 10 + at / 1000), HEADING);
+                String line = at < 1_000 * emptyDatagrams ? HEADING : ais(1 + at / 1000 % 10, at, at);
+                port.add(Math.max(at, 75_500), new InetSocketAddress("127.0.0.2", 2), line);
+            }
+            run(port::readInto);
+        }
+    }
+
+    @ParameterizedTest(name = "{0} ms a line, from {1} ms")
+    @CsvSource({"13, 0", "13, 10000", "40, 10000", "105, 0", "105, 10000", "130, 0", "130, 10000"})
+    void anAisBacklogOnANarrowLinkKeepsItsTrueTimes(int lineMs, int fromMs) throws Exception {
+        long sentMs = 0;
+        for (long at = fromMs; at < fromMs + 150_000; at += 1_000) {
+            sentMs = Math.max(sentMs, stalled(at)) + lineMs;
+            link.add(sentMs, ais(1 + (int) (at / 1000 % 10), at, at));
+        }
+        runAsDatagrams();
+
+        assertTrueTimes(150);
+    }
+
+    @Test
+    @KnownBug("first-ais-backlog-that-drains-slowly")
+    void soDoesAFirstOneThatDrainsSlowly() throws Exception {
+        assertTrueTimes(sail(20, 2, 240, at -> Math.max(at, 100_000 + at / 2)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void twoRadarsThatReconnectDoNotSwapTheirClocks(boolean inOrder) throws Exception {
+        run(feed -> {
+            for (long fromMs : new long[] {0, 150_000}) {
+                connectTwoRadars(feed, fromMs, fromMs == 0 || inOrder);
+            }
+        });
+
+        assertThat(node.timeByLatitude).hasSize(40);
+        assertRadarsTrueTimes();
+    }
+
+    /** Both send at once, from one host. The second's clock is a minute slow. */
+    private void connectTwoRadars(Feed feed, long fromMs, boolean inOrder) throws IOException {
+        var connections = new ArrayList<Decoding>();
+        var decoders = new ArrayList<AisDecoder>();
+        for (int radar = 0; radar < 2; radar++) {
+            var sink = new Receiver(feed, "port", "port", null, OPTIONS);
+            connections.add(new Decoding(OPTIONS, LocalDate.EPOCH, feed.shared(), "port", sink));
+            connections.getLast().setLink("127.0.0.2:" + (fromMs / 1000 + radar));
+            decoders.add(new AisDecoder(connections.getLast()));
+        }
+        for (long at = fromMs; at < fromMs + 25_000; at += 2_500) {
+            link.nowMs = Heard.NOON + at;
+            for (int radar : inOrder ? List.of(0, 1) : List.of(1, 0)) {
+                connections.get(radar).setArrival(link.nowMs);
+                String line = target(1 + radar, at, OptionalLong.of(at - 60_000L * radar));
+                decoders.get(radar).read(new ByteArrayInputStream(line.getBytes(UTF_8)));
+                connections.get(radar).flush();
+            }
+        }
+        connections.forEach(Decoding::disconnect);
+    }
+
     private static long stalled(long atMs) {
         return atMs < STALL_FROM_MS ? atMs : Math.max(atMs, 85_000);
     }
@@ -343,15 +445,19 @@ final class BacklogTest {
         assertRadarsTrueTimes();
     }
 
-    /** Boats sail north from the radar, 10 km apart. */
     private static String target(int boat, long atMs, boolean isTimed) {
+        return target(boat, atMs, isTimed ? OptionalLong.of(atMs) : OptionalLong.empty());
+    }
+
+    /** Boats sail north from the radar, 10 km apart. */
+    private static String target(int boat, long atMs, OptionalLong statedMs) {
         var format = DateTimeFormatter.ofPattern("HHmmss.SS").withZone(ZoneOffset.UTC);
         String body = String.format(
                 Locale.ROOT,
                 "RATTM,%d,%.3f,0.0,T,36.0,0.0,T,,,K,,T,,%s,A",
                 boat,
                 10 * boat + SPEED_MPS * atMs / 1e6,
-                isTimed ? format.format(Instant.ofEpochMilli(Heard.NOON + atMs)) : "");
+                statedMs.isPresent() ? format.format(Instant.ofEpochMilli(Heard.NOON + statedMs.getAsLong())) : "");
         return "$" + AisSentences.withChecksum(body) + "\r\n";
     }
 
