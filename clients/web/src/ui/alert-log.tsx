@@ -6,6 +6,7 @@ import { act, alerts, unsavedOf } from '../state/alerts';
 import { askAny } from '../state/ask';
 import { zoneNameOf } from '../state/zone-names';
 import { isDistress, kindText, statesOf, subjectText } from './alert-words';
+import { useIsShown } from './editing';
 import { Modal } from './modal';
 
 const LONGEST_NOTE = 1000;
@@ -14,6 +15,7 @@ const SHELVINGS_S = { 'Shelve for 15 min': 900, '1 h': 3600, '4 h': 14_400 };
 /** Who did what about one alert. It stays open if someone else closes that, so that nothing which was typed is lost. */
 export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }) {
   const note = useSignal('');
+  const isShown = useIsShown();
   const current = alerts.value.find(({ alert }) => alert === seen.alert);
   const lastOpen = useRef(seen);
   lastOpen.current = current ?? lastOpen.current;
@@ -37,7 +39,8 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
   const save = async (action: 'note' | 'close' | 'shelve', forS?: number) => {
     // An alert forgets a shelving that has ended, but keeps its notes.
     const deed = forS === undefined ? '' : forS > 0 ? `Shelved for ${durationText(1000 * forS)}. ` : 'Unshelved. ';
-    if (await act(alert, action, deed + note.value, forS)) onClose();
+    const sent = note.value;
+    if ((await act(alert, action, deed + sent, forS)) && isShown.current && note.value === sent) onClose();
   };
   const mayClose = current && acknowledged && (alert.on === 'distress' || !active);
   return (

@@ -1,4 +1,5 @@
 import { computed, useSignal } from '@preact/signals';
+import { useLayoutEffect, useRef } from 'preact/hooks';
 import { explain } from '../server/request';
 import { caller } from '../state/remote';
 import { editCount } from '../state/sectors';
@@ -12,16 +13,24 @@ export function clearSent(form: HTMLFormElement): () => void {
   return () => contents() === sent && form.reset();
 }
 
+/** A slow save may end when its form has gone, and must not close the one that has taken its place. */
+export function useIsShown(): { current: boolean } {
+  const isShown = useRef(true);
+  useLayoutEffect(() => () => void (isShown.current = false), []);
+  return isShown;
+}
+
 /** Gives a function that sends a change, and the line that says how that went. */
 export function useEdits() {
   const said = useSignal({ text: '', bad: false });
+  const isShown = useIsShown();
   const fail = (error: unknown) => (said.value = { text: explain(error), bad: true });
   const edit = (change: Promise<void>, onSaved?: () => void) => {
     said.value = { text: 'Saving…', bad: false };
     void change
       .then(() => {
         said.value = { text: 'Saved.', bad: false };
-        onSaved?.();
+        if (isShown.current) onSaved?.();
       })
       .catch(fail)
       .finally(() => editCount.value++);

@@ -68,6 +68,42 @@ test('an open log does not say that a call was cancelled when a colleague has cl
   expect(await textOf(page, 'dialog mark')()).not.toContain('cancelled');
 });
 
+test("a slow save closes no other alert's log, nor its own if more has been typed", async () => {
+  const [one, other] = [240000453, 240000454];
+  for (const mmsi of [one, other]) await call(mmsi);
+  const page = await officer('Gala', 3);
+  let isCut = true;
+  await page.route('**/v1/alerts/*', (route) =>
+    isCut && route.request().method() === 'POST' ? route.abort() : route.continue(),
+  );
+  const field = page.getByLabel('Your note');
+  const write = async (mmsi: number, text: string) => {
+    await rowOf(page, mmsi).getByRole('button', { name: 'Note' }).press('Enter');
+    await field.fill(text);
+  };
+  const letThrough = async (mmsi: number, text: string) => {
+    isCut = false;
+    await soon(wordsOf(page, mmsi)).toMatch(new RegExp(`^(?![^]*Saving)[^]*${text}`));
+    isCut = true;
+  };
+  await write(one, 'Lifeboat out');
+  await click(page, 'Add the note');
+  await click(page, 'Cancel');
+  await write(other, 'Two aboard');
+  await letThrough(one, 'Lifeboat out');
+  await click(page, 'Add the note');
+  await field.fill('One is hurt');
+  await letThrough(other, 'Two aboard');
+  expect(await field.inputValue()).toBe('One is hurt');
+
+  await click(page, 'Cancel');
+  await page.unrouteAll();
+  for (const mmsi of [one, other]) {
+    await acknowledge(page, mmsi);
+    await close(page, mmsi);
+  }
+});
+
 test('a page says while its sound is blocked, and a silence gives way to a new alert', async () => {
   const profile = await listenTo(await desk.profile());
   // As a browser does until the first click or key. Scripts that a test runs count as such.
