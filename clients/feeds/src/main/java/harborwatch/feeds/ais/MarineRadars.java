@@ -11,6 +11,8 @@ import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.text.Fields;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import net.sf.geographiclib.Geodesic;
@@ -38,6 +40,9 @@ final class MarineRadars {
 
     /** Those whose fixes came by this connection or socket. No other outranks a site that was given. */
     private final Set<Talker> ownReceivers = Collections.newSetFromMap(new Recent<>(256));
+
+    /** By link and source, how late the last time of a satellite receiver came. */
+    private final Map<List<String>, Long> delaysMs = new Recent<>(256);
 
     /** The last time in a log that no radar's clock gave, or else its first target's. */
     private long statedMs = NO_TIME;
@@ -144,6 +149,14 @@ final class MarineRadars {
                 takeTime(Units.nearest(nowMs, ofDayMs(), Units.DAY));
             }
         }
+        long receivedMs = loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
+        if (isValid
+                && receivedMs != NO_TIME
+                && ofDayMs() != NO_TIME
+                && !talker.id().equals("RA")) {
+            long delayMs = receivedMs - Units.nearest(receivedMs, ofDayMs(), Units.DAY);
+            delaysMs.put(List.of(talker.link(), talker.source()), Math.max(0, delayMs));
+        }
         Site stated = position(latAt);
         ownReceivers.add(talker);
         platforms.fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
@@ -177,6 +190,7 @@ final class MarineRadars {
             takeTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
         }
         RadarTargets radar = platforms.radarOf(talker, out, nowMs);
+        radar.clock.linkDelayMs = delaysMs.getOrDefault(List.of(talker.link(), talker.source()), 0L);
         long timeMs = NO_TIME;
         if (loggedMs != NO_TIME) {
             timeMs = ofDayMs == NO_TIME ? loggedMs : radar.clock.date(ofDayMs, loggedMs);

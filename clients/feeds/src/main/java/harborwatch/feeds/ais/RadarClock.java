@@ -16,6 +16,13 @@ final class RadarClock {
 
     private static final long LEAST_GAIN_MS = 1_000;
 
+    /** Less may be the age of the antenna's last look. */
+    private static final long LEAST_ERROR_MS = 5_000;
+
+    /** How late a satellite receiver's times come by the radar's link, if it has one. */
+    long linkDelayMs;
+
+    private SteadyLag smallLag = new SteadyLag();
     private long slowMs;
     private long lastMs = NO_TIME;
     private long lastTrueMs = NO_TIME;
@@ -26,6 +33,7 @@ final class RadarClock {
     private long gainedAtMs;
 
     void continueFrom(RadarClock before) {
+        smallLag = before.smallLag;
         slowMs = before.slowMs;
         lastMs = before.lastMs;
         lastTrueMs = before.lastTrueMs;
@@ -104,8 +112,13 @@ final class RadarClock {
         return delayMs > 0 && receivedMs - gainedAtMs < PROGRESS_EVERY_MS;
     }
 
-    private static long errorAt(long ofDayMs, long receivedMs) {
+    private long errorAt(long ofDayMs, long receivedMs) {
         long lagMs = receivedMs - Units.nearest(receivedMs, ofDayMs, Units.DAY);
-        return lagMs >= -Units.MAX_LEAD_MS && lagMs <= Units.MAX_DELAY_MS ? 0 : lagMs;
+        if (lagMs < -Units.MAX_LEAD_MS || lagMs > Units.MAX_DELAY_MS) {
+            return lagMs;
+        }
+        smallLag.add(lagMs, receivedMs);
+        long errorMs = smallLag.ms() - linkDelayMs;
+        return errorMs > LEAST_ERROR_MS ? errorMs : 0;
     }
 }

@@ -139,6 +139,10 @@ public final class RadarTargets {
 
     private long date(long ofDayMs, long arrivalMs) {
         long timeMs = ofDayMs == NO_TIME ? arrivalMs : clock.date(ofDayMs, arrivalMs);
+        if (ofDayMs != NO_TIME && !clock.isRight()) {
+            out.assume(
+                    "a radar's clock is wrong, or its link is steadily late; its targets are dated by their arrival");
+        }
         return ofDayMs != NO_TIME && clock.isRight()
                 ? timeMs
                 : timeMs - Math.floorMod(timeMs, Observations.ARRIVAL_STEP_MS);

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,40 @@ final class RadarTargetsTest {
 
         assertThat(Arrays.stream(heard.times()).map(time -> time - Heard.NOON))
                 .containsExactly(0L, 3_000L, 30_000L, 60_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 12, 20, 24})
+    void aClockThatIsSteadilyALittleSlowIsCorrected(int slowS) throws IOException {
+        Heard heard = afterAMinute(_ -> slowS, false);
+
+        assertThat(heard.times()).endsWith(Heard.NOON + 60_000 + 1000L * slowS);
+        assertThat(heard.assumptions).singleElement().asString().contains("clock");
+    }
+
+    @Test
+    void butNotIfASatelliteReceiverOnItsLinkIsAsLate() throws IOException {
+        assertThat(afterAMinute(_ -> 20, true).times()).endsWith(Heard.NOON + 60_000);
+    }
+
+    @Test
+    void norIfItsLinkHasFallenBehind() throws IOException {
+        assertThat(afterAMinute(second -> Math.clamp(second - 18, 0, 20), false).times())
+                .endsWith(Heard.NOON + 60_000);
+    }
+
+    /** {@code lagS} gives how long after the second that it states a target comes. */
+    private static Heard afterAMinute(IntUnaryOperator lagS, boolean withFixes) throws IOException {
+        var heard = new Heard();
+        Heard.Port port = heard.new Port();
+        for (int second = 0; second <= 60; second += 2) {
+            String time = String.valueOf(120_000 + second / 60 * 100 + second % 60);
+            port.receive(
+                    1,
+                    Heard.NOON + 1000L * (second + lagS.applyAsInt(second)),
+                    (withFixes ? line(FIX.replace("120000", time)) : "") + line(target(time, 0)));
+        }
+        return heard;
     }
 
     @Test
