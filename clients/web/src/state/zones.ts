@@ -29,8 +29,14 @@ export interface Draft extends Zone {
   ifUnchanged?: Condition;
 }
 
-/** GeoJSON lets a feature have no properties. */
-const withProperties = (zone: Zone): Zone => ({ ...zone, properties: { ...zone.properties } });
+const withoutNulls = <T extends object>(given: T) =>
+  Object.fromEntries(Object.entries(given).filter(([, value]) => value !== null)) as T;
+
+/** GeoJSON lets a feature have no properties, and mapping programs write null for an empty one. */
+function withProperties(zone: Zone): Zone {
+  const { name, radius_m, rules, ...others } = { ...zone.properties };
+  return { ...zone, properties: { ...others, ...withoutNulls({ name, radius_m, rules: rules?.map(withoutNulls) }) } };
+}
 
 const answer = poll<{ features: Zone[] }>(
   () => camera.value !== undefined && `/v1/zones?bbox=${bboxOf(camera.value).join()}&limit=${MOST_ZONES_SHOWN}`,

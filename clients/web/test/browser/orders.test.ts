@@ -324,3 +324,19 @@ test('a double click takes a sector, and signing out with a token gives it up', 
   await click(page, 'Sign out');
   await soon(holder).toBeUndefined();
 });
+
+test('a zone whose empty settings are null, as mapping programs write them, can be edited', async () => {
+  await saveZones(
+    desk.cluster,
+    circle('bay', 27, 20, { name: null, rules: null, owner: null }),
+    circle('cove', 27, 20, { rules: [{ on: 'dwell', after_s: 60, over_mps: null }] }),
+  );
+  const page = await openAreas(27);
+  const edit = (id: string) => page.locator('.areas li', { hasText: id }).getByRole('button', { name: 'Edit' }).click();
+  await edit('bay');
+  await page.getByLabel('Name', { exact: true }).fill('Bay');
+  await click(page, 'Save');
+  await soon(propertiesOf('bay')).toMatchObject({ name: 'Bay', owner: null });
+  await edit('cove');
+  expect(await page.getByLabel('Faster than').inputValue()).toBe('');
+});
