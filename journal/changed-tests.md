@@ -72,7 +72,7 @@ Other independent readers went through the tests that the fixes of the rules, th
 - `IncidentBundleTest`'s kept note has the id that the product gives it, and not `n`.
 - `Lookout`'s circles of different radii have different prints, as real shapes do.
 
-`NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive` now has a second radar or other named ships. Its first set-up is kept, as the test of [a bug that cannot be mended](bugs/lone-dark-boat-abeam-stays-unconfirmed.md).
+`NamedShipsLiveOnceTest.aBoatAndAYachtWithNoEchoThatSailsAbeamAreBothLive` now has a second radar or other named ships. Its first set-up is kept, as the test of [an open bug](bugs/lone-dark-boat-abeam-stays-unconfirmed.md).
 - `AlertDeskTest`'s cancellation beside a silent shard now gets 503 first, and `CountingKeeper` [knows an arrival by its key](bugs/row-deleted-as-cells-move-on-narrow-links.md). An independent reader found no check weaker in either.
 
 ## With the fixes of what is kept, and of sessions
@@ -107,3 +107,23 @@ Independent readers found these less strict: the stale name's test checks the wa
   With a checkpoint after each write it failed 8 runs of 8. It no longer scans that node first, and then passed 8 of 8. A compaction was the first guess.
 - `LargeTakeoverTest.aFullWorkerIsRestoredInTime` failed now and then at just over its 1 s. In a new process, the steps in which bulk reading begins took 0.7 to 1.03 s; the same steps in a second and third run took under 0.3 s.
   The limit is unchanged, and each step now counts at the quickest of three runs. So it no longer sees what cold code and untouched memory cost.
+
+## A last reading
+
+This reader wrote none of these changes.
+
+| test | commit | verdict |
+| --- | --- | --- |
+| `SkiesTest`'s open bug | a1e8defd, dd92a0de | Less strict. Sky 1300009 was dropped as mended, but still has a double, and sky 913008's failure kept the mixed skies from being played. Each of the three is now expected to fail by itself. |
+| `AlertDeskTest`'s namesake on a silent shard | 933bcf30 | It had lost the casualty's own cancellation. That is back, though once the shard answers, since it now rightly waits. |
+| `SessionsTest`'s silent provider | e7ce9a40 | Less strict: any number of probes passed. It now allows one. |
+| `LargeTakeoverTest.aFullWorkerIsRestoredInTime` | 3093cbea | Less strict about cold code, which is what a real takeover runs. The first run's steps now have a bound of their own, of 3 s. |
+| `RouterTest`'s wait for a worker that catches up | 9c06153b | Narrower, and rightly. The old case had never passed, and to the router it is a pause. Both set-ups are asserted. |
+| `NamedShipsLiveOnceTest`'s dark boat | c69d5411 | No less strict. The first set-up still runs, as an open bug's test. |
+| `BrokenWorldsTest`'s split hull | 52ff6ea8 | Stricter: world 1903 must now pass. |
+| `FullCoreFloodTest` | 51db34e3 | The 0.99 is unchanged, and the eight seeds include the old one. |
+| `OutletTest`'s `20 << 20` | a41d3cae | Stricter: the connection must be reset before so many bytes. |
+| `ReleasedDataTest` | 3093cbea | No less strict. No release wrote the field that it leaves out. |
+| `BadDiskTest`'s damaged store | 3093cbea | No less strict. It still waits for all entries first, and scans all three nodes at the end. |
+
+`console.test.ts` now lifts its blocks on requests after each test, and shows its overload after an empty view. No assertion changed.

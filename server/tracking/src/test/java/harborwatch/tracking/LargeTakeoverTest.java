@@ -100,6 +100,7 @@ class LargeTakeoverTest {
                         .mapToObj(step -> Collections.min(
                                 runs.stream().map(run -> run.get(step)).toList())))
                 .allSatisfy(took -> assertThat(took).isLessThan(Duration.ofSeconds(1)));
+        assertThat(Collections.max(runs.getFirst())).as("with cold code").isLessThan(Duration.ofSeconds(3));
     }
 
     /** The first includes the takeover. */

@@ -274,6 +274,10 @@ final class AlertDeskTest {
 
         assertThat(emergencyOf(casualty)).isEqualTo(Emergency.DISTRESS);
         assertThat(answer.exceptionNow()).isInstanceOf(UnavailableException.class);
+
+        cluster.isLost = _ -> false;
+        outcomeOf(word(Signal.Type.CANCELLATION, SHIP, new Place(latE7, 0, 10)));
+        assertThat(emergencyOf(casualty)).as("after its own cancellation").isEqualTo(Emergency.NONE);
     }
 
     @Test

@@ -62,6 +62,7 @@ final class SessionsTest {
     private final FakeSpool disk = new FakeSpool();
     private final SessionReview review = newNode();
     private final AtomicInteger refreshes = new AtomicInteger();
+    private final AtomicInteger probes = new AtomicInteger();
     private final AtomicInteger rotations = new AtomicInteger();
     private final AtomicInteger revocations = new AtomicInteger();
     private final CompletableFuture<Void> asked = new CompletableFuture<>();
@@ -259,9 +260,11 @@ final class SessionsTest {
         status = 504;
         pass(MINUTE_MS);
         refreshes.set(0);
+        probes.set(0);
         pass(MINUTE_MS);
         pass(SessionReview.REST_MS - 1);
         assertThat(refreshes).hasValue(1);
+        assertThat(probes).hasValue(1);
     }
 
     @Test
@@ -389,7 +392,7 @@ final class SessionsTest {
     }
 
     private String refresh(String form) {
-        refreshes.addAndGet(form.contains("probe") ? 0 : 1);
+        (form.contains("probe") ? probes : refreshes).incrementAndGet();
         if (!form.contains("refresh_token=r" + rotations.get())) {
             return REFUSAL;
         }

@@ -46,9 +46,15 @@ class SkiesTest {
     }
 
     @KnownBug("stray-flight-lives-on-clutter")
+    @ParameterizedTest
+    @ValueSource(longs = {913_008, 1_300_009})
+    void norOneInAnOpenSkyThatOtherPlotsHaveLedOff(long seed) {
+        norOneThatHasLostItsAircraftAndFindsClutter(seed);
+    }
+
+    @KnownBug("stray-flight-lives-on-clutter")
     @Test
     void norOneThatOtherPlotsHaveLedMilesOff() {
-        norOneThatHasLostItsAircraftAndFindsClutter(913_008);
         assertThat(LongStream.concat(LongStream.of(2_100_104, 2_100_023), LongStream.range(2_100_200, 2_100_400)))
                 .allMatch(seed ->
                         new SkyRun(1, false, Sort.MIXED).play(seed).liveTwice().isEmpty());
