@@ -127,3 +127,4 @@ This reader wrote none of these changes.
 | `BadDiskTest`'s damaged store | 3093cbea | No less strict. It still waits for all entries first, and scans all three nodes at the end. |
 
 `console.test.ts` now lifts its blocks on requests after each test, and shows its overload after an empty view. No assertion changed.
+`orders.test.ts` saves its unusual exceptions in quotes, as the interface now asks, and expects the same ones back.

@@ -212,7 +212,8 @@ test("a drone's serial swallows nothing after it, and a doubtful identity is ref
 
 test("adding to a zone's exceptions leaves the others as they were", async () => {
   const except = ['uas:Coast Guard 1', 'pilot:7', 'cot:Team 1234567', 'tug:North, 2'];
-  await saveZones(desk.cluster, circle('roads', 15, 20, { name: 'Roads', rules: [{ on: 'enter', except }] }));
+  const rules = [{ on: 'enter', except: except.map((each) => `"${each}"`) }];
+  await saveZones(desk.cluster, circle('roads', 15, 20, { name: 'Roads', rules }));
   const page = await openAreas(15);
   await click(page, 'Edit');
   await page.getByLabel('Except').press('Control+End');
