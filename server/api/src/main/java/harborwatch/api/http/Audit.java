@@ -32,7 +32,7 @@ final class Audit {
 
     private final LoggedExports exports = new LoggedExports();
     private volatile Function<Deed, CompletableFuture<Void>> deeds = _ -> CompletableFuture.allOf();
-    private volatile BiConsumer<RoutingContext, Grant> check = (_, _) -> {};
+    private volatile BiConsumer<RoutingContext, Deed> check = (_, _) -> {};
     private volatile InstantSource clock = InstantSource.system();
 
     void tell(Function<Deed, CompletableFuture<Void>> listener, InstantSource clusterClock) {
@@ -40,13 +40,12 @@ final class Audit {
         deeds = listener;
     }
 
-    void checkWith(BiConsumer<RoutingContext, Grant> mayRefuse) {
+    void checkWith(BiConsumer<RoutingContext, Deed> mayRefuse) {
         check = mayRefuse;
     }
 
     /** The deed is on record before it is done, so a kill cannot leave a change or an export that nobody made. */
     void noteDeed(RoutingContext context, Grant doer, Runnable doIt) {
-        check.accept(context, doer);
         HttpServerRequest request = context.request();
         long nowMs = clock.millis();
         var deed = new Deed(
@@ -59,6 +58,7 @@ final class Audit {
                 DeedText.lineOf(request),
                 DeedText.bodyOf(context),
                 null);
+        check.accept(context, deed);
         CompletableFuture<Void> recorded = deeds.apply(deed);
         context.addHeadersEndHandler(_ -> {
             var _ = deeds.apply(deed.answered(context.response().getStatusCode()));

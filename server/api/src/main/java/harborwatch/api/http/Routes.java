@@ -187,11 +187,11 @@ public final class Routes {
     }
 
     /** The check may refuse a deed by throwing. It is not asked about an admin's work, which must always go on. */
-    public void beforeDeed(Consumer<Grant> check) {
-        audit.checkWith((request, doer) -> {
+    public void beforeDeed(Consumer<Deed> check) {
+        audit.checkWith((request, deed) -> {
             Access access = request.get(ACCESS);
             if (access != Access.MANAGE && access != Access.RESCUE) {
-                check.accept(doer);
+                check.accept(deed);
             }
         });
     }

@@ -46,6 +46,10 @@ public record Bundle(Kind kind, String payer, Period span, int bytes, String has
                 parts.group(6));
     }
 
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     public static String payerNamed(String name) {
         return hashOf(name.getBytes(UTF_8));
     }

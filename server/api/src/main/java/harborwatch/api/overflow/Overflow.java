@@ -2,9 +2,11 @@ package harborwatch.api.overflow;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
 import harborwatch.api.http.ApiException;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.archive.ArchiveException;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +49,17 @@ public final class Overflow {
     private static final long CATCH_UP_MS = 5_000;
     private static final int BUNDLE_BYTES = 512 << 10;
 
-    /** A file comes before its row, so it goes only when so many rounds in a row have found none. */
+    /** A restore may be adding a removed bundle again, so its file goes only after so many rounds. */
     static final int ROUNDS_UNLISTED = 60;
+
+    /** A file comes before its row, so it is taken for forgotten only after so many. */
+    private static final int ROUNDS_UNKNOWN = 3;
+
+    /** A node that has missed more lists its files again, and they are removed once more. */
+    static final int MOST_REMOVED = 2_000;
+
+    /** The row of a removed bundle has a number instead, which counts up. */
+    private static final String LISTED = "";
 
     public record Members(Supplier<? extends Collection<Integer>> all, IntPredicate isUp) {
         Stream<Integer> up() {
@@ -90,7 +102,7 @@ public final class Overflow {
         if (known.table != table) {
             known = new Listed(
                     table,
-                    table.keySet().stream()
+                    listedIn(table).stream()
                             .map(Bundle::named)
                             .sorted(Comparator.comparingLong(
                                     bundle -> bundle.span().from()))
@@ -108,8 +120,13 @@ public final class Overflow {
 
     /** A payer's oldest, as far as they are beyond its room. */
     public List<Bundle> surplus(Bundle.Kind kind, String payer) {
+        return surplus(kind, payer, 1);
+    }
+
+    /** The same for a multiple of that room. */
+    public List<Bundle> surplus(Bundle.Kind kind, String payer, int rooms) {
         var surplus = new ArrayList<Bundle>();
-        long room = roomBytes;
+        long room = LongMath.saturatedMultiply(roomBytes, rooms);
         for (Bundle bundle : all().stream()
                 .filter(each -> each.kind() == kind && each.payer().equals(payer))
                 .sorted(Comparator.comparingLong(each -> -each.span().to()))
@@ -144,7 +161,7 @@ public final class Overflow {
             throw new FormatException(bundle.name() + " is damaged");
         }
         copies.spread(bundle, content);
-        registry.update(TABLE, Map.of(bundle.name(), ""), Set.of()).join();
+        registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of()).join();
     }
 
     /** Blocks. Empty if no member has it any more. Throws if one that may have it does not answer. */
@@ -163,7 +180,15 @@ public final class Overflow {
 
     /** Blocks. */
     public void remove(List<Bundle> bundles) {
-        registry.update(TABLE, Map.of(), Set.copyOf(Lists.transform(bundles, Bundle::name)))
+        Map<String, Long> removed = Maps.transformValues(
+                Maps.filterValues(registry.table(TABLE), row -> !row.equals(LISTED)), Long::valueOf);
+        String number = Long.toString(removed.values().stream().reduce(0L, Math::max) + 1);
+        Set<String> forgotten = removed.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .limit(Math.max(0, removed.size() + bundles.size() - MOST_REMOVED))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        registry.update(TABLE, Maps.toMap(Lists.transform(bundles, Bundle::name), _ -> number), forgotten)
                 .join();
     }
 
@@ -179,7 +204,7 @@ public final class Overflow {
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** For each node to call every {@link #TEND_EVERY_MS}. It copies what the node lacks, and deletes what has been removed. */
+    /** For each node to call every {@link #TEND_EVERY_MS}. It copies what the node lacks, lists what only disks have, and deletes what has been removed. */
     public synchronized CompletableFuture<Void> tend() {
         if (round.isDone()) {
             round = CompletableFuture.runAsync(this::catchUp, Thread::startVirtualThread);
@@ -188,20 +213,26 @@ public final class Overflow {
     }
 
     private void catchUp() {
-        Set<String> held = Sets.filter(copies.names(), name -> name.startsWith(Bundle.PREFIX));
-        if (!held.equals(registry.table(TABLE).keySet())) {
+        Set<String> held = Sets.filter(copies.names(), Bundle::isName);
+        if (!held.equals(listedIn(registry.table(TABLE)))) {
             registry.sync().join();
         }
-        Set<String> wanted = registry.table(TABLE).keySet();
+        Map<String, String> table = registry.table(TABLE);
+        Set<String> wanted = listedIn(table);
         Set<String> spare = Sets.difference(held, wanted).immutableCopy();
         unlisted.retainAll(spare);
         unlisted.addAll(spare);
-        spare.stream().filter(name -> unlisted.count(name) >= ROUNDS_UNLISTED).forEach(copies::delete);
         RuntimeException failure = null;
-        for (String name : Sets.difference(wanted, held)) {
+        for (String name : Sets.union(Sets.difference(wanted, held), spare)) {
             try {
                 Bundle bundle = Bundle.named(name);
-                copies.find(bundle).ifPresent(content -> copies.keep(bundle, content));
+                if (wanted.contains(name)) {
+                    copies.find(bundle).ifPresent(content -> copies.keep(bundle, content));
+                } else if (!table.containsKey(name) && unlisted.count(name) >= ROUNDS_UNKNOWN) {
+                    copies.find(bundle).ifPresent(content -> listAgain(bundle, content));
+                } else if (unlisted.count(name) >= ROUNDS_UNLISTED) {
+                    copies.delete(name);
+                }
             } catch (CompletionException | ArchiveException e) {
                 failure = e;
             }
@@ -210,5 +241,17 @@ public final class Overflow {
             LOG.warn("overflow-behind reason=\"{}\"", failure.getMessage());
             throw failure;
         }
+    }
+
+    /** The registry may have gone back to old disks, and this be the last copy. */
+    private void listAgain(Bundle bundle, byte[] content) {
+        copies.spread(bundle, content);
+        var unknown = new Registry.Expected(TABLE, bundle.name(), null);
+        registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of(), List.of(unknown))
+                .join();
+    }
+
+    private static Set<String> listedIn(Map<String, String> table) {
+        return Maps.filterValues(table, LISTED::equals).keySet();
     }
 }

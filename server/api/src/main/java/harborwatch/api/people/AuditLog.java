@@ -60,7 +60,7 @@ public final class AuditLog implements Endpoints {
     @Override
     public void addTo(Routes routes) {
         routes.onDeed(this::add, clock);
-        routes.beforeDeed(doer -> saved.checkRoomOf(doer.name()));
+        routes.beforeDeed(saved::checkRoomFor);
         routes.get("/v1/audit", Access.CORRECT, request -> {
             long to = Params.time(request, "to").orElse(clock.millis() + Verdict.FUTURE_AFTER_MS);
             long from = Math.max(0, Params.time(request, "from").orElse(to - DAY_MS));

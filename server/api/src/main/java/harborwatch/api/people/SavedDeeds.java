@@ -2,6 +2,7 @@ package harborwatch.api.people;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -37,6 +38,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -71,6 +73,8 @@ public final class SavedDeeds {
 
     /** Whoever has so much among the deeds that overflow together pays for their room. */
     private static final int CHARS_OF_A_PAYER = MOST_CHARS / 32;
+
+    private static final Pattern ANSWER = Pattern.compile("\"action\":\"(acknowledge|close)\"");
 
     private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -112,14 +116,22 @@ public final class SavedDeeds {
     }
 
     /** Throws if this doer's recent deeds have filled their room, since the only other way is to lose some. */
-    void checkRoomOf(String name) {
-        if (!overflow.surplus(Bundle.Kind.DEEDS, Bundle.payerNamed(name)).stream()
+    void checkRoomFor(Deed deed) {
+        int rooms = isUrgent(deed) ? 2 : 1;
+        if (!overflow.surplus(Bundle.Kind.DEEDS, Bundle.payerNamed(deed.name()), rooms).stream()
                 .allMatch(this::mayGo)) {
             throw new ApiException(
                     429,
                     "your deeds of the last " + KEPT_AT_LEAST.toDays()
                             + " days fill your room in the audit log; it needs a working archive, or a larger history_gib");
         }
+    }
+
+    /** What an officer needs in order to answer an alarm has room that no other deed can take. */
+    private static boolean isUrgent(Deed deed) {
+        return deed.request().startsWith("POST /v1/sign-in")
+                || (deed.request().startsWith("POST /v1/alerts")
+                        && ANSWER.matcher(Strings.nullToEmpty(deed.body())).find());
     }
 
     CompletableFuture<Page> read(Period span) {

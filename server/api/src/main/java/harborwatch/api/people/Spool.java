@@ -2,7 +2,7 @@ package harborwatch.api.people;
 
 import java.util.Map;
 
-/** Where a node keeps the rows that the controller has yet to save, past a kill. Its methods block, and take one id on one thread at a time. */
+/** Where a node keeps rows that the controller does not have, past a kill. Its methods block, and take one id on one thread at a time. */
 public interface Spool {
     void put(String id, String row);
 

@@ -8,10 +8,12 @@ import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.history.gaps.Period;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class OverflowTest {
-    private final FakeDisks disks = new FakeDisks(new FakeNode(), 3, Long.MAX_VALUE);
+    private final FakeNode registry = new FakeNode();
+    private final FakeDisks disks = new FakeDisks(registry, 3, Long.MAX_VALUE);
 
     @Test
     void whatOnlyAMinorityHasIsNotSaved() {
@@ -59,6 +61,35 @@ final class OverflowTest {
             disks.on(1).tend().join();
         }
         assertThat(disks.filesOf(1)).isEmpty();
+    }
+
+    @Test
+    void whatARewoundRegistryHasForgottenIsListedAgain() {
+        Bundle bundle = add();
+        registry.tables.clear();
+        disks.filesOf(1).clear();
+        disks.filesOf(2).clear();
+
+        for (int round = 0; round < Overflow.ROUNDS_UNLISTED; round++) {
+            disks.on(3).tend().join();
+        }
+
+        assertThat(disks.on(1).all()).containsExactly(bundle);
+        assertThat(List.of(1, 2, 3)).allMatch(node -> disks.filesOf(node).containsKey(bundle.name()));
+    }
+
+    @Test
+    void onlySoManyRemovalsAreRemembered() {
+        Bundle oldest = add();
+        disks.on(1)
+                .remove(LongStream.range(0, Overflow.MOST_REMOVED)
+                        .mapToObj(
+                                time -> Bundle.of(Bundle.Kind.DEEDS, Bundle.ALL, new Period(time, 9_999), new byte[1]))
+                        .toList());
+
+        disks.on(1).remove(List.of(oldest));
+
+        assertThat(registry.table("overflow")).hasSize(Overflow.MOST_REMOVED).containsKey(oldest.name());
     }
 
     private Bundle add() {

@@ -152,15 +152,34 @@ final class AuditLogTest {
         flood("a", "Ada", 1);
         flood("e", "Eve", 2_000);
         assertThat(read().deeds()).hasSize(2_001);
-        assertThatThrownBy(() -> saved.checkRoomOf("Eve")).hasMessageContaining("fill your room");
-        saved.checkRoomOf("Ada");
+        assertThatThrownBy(() -> saved.checkRoomFor(deed("t", "Eve", null))).hasMessageContaining("fill your room");
+        saved.checkRoomFor(deed("t", "Ada", null));
 
         nowMs.addAndGet(8 * DAY_MS);
-        saved.checkRoomOf("Eve");
+        saved.checkRoomFor(deed("t", "Eve", null));
         flood("e", "Eve", 700);
 
         assertThat(read().deeds()).hasSizeLessThan(2_000).first().returns("Ada", Deed::name);
         assertThat(read().droppedUntil()).isBetween(START_MS + 2, START_MS + 2_001);
+    }
+
+    @Test
+    void whoeverHasFilledTheirRoomCanStillSignInAndAnswerAnAlarm() {
+        startWith(null);
+        flood("e", "Eve", 2_000);
+
+        checkRoomFor("POST /v1/sign-in", "{}");
+        checkRoomFor("POST /v1/alerts/7", "{\"action\":\"acknowledge\",\"version\":1}");
+        checkRoomFor("POST /v1/alerts", "{\"versions\":{\"7\":1},\"action\":\"close\"}");
+        assertThatThrownBy(() -> checkRoomFor("POST /v1/alerts/7", "{\"action\":\"note\"}"))
+                .hasMessageContaining("fill your room");
+
+        flood("e", "Eve", 1_000);
+        assertThatThrownBy(() -> checkRoomFor("POST /v1/sign-in", "{}")).hasMessageContaining("fill your room");
+    }
+
+    private void checkRoomFor(String request, String body) {
+        saved.checkRoomFor(new Deed("", nowMs.get(), "e", "Eve", "f", request, body, null));
     }
 
     @Test
