@@ -8,6 +8,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A node that returns after a vouch stops once for each diverged log. In one run with four nodes it stopped once in all.
 - Large packets that are lost on their way to a worker keep rows from it for good. The worker resigned after about 8 s, and the others then saved everything.
 - Only 32 nameless endings are kept, so a closed call may return. Its closed alert still covers it (`DistressSignalsTest.aNamelessCallStaysClosedAfterManyOthers`).
+- Before `finalize`, a drawn era has only 80 terms, so many elections could cross into another. A candidate there draws anew, and 60 simulations with 500 elections each broke nothing (`RewindSimulationTest.norIfAnEraOfThatTimeRunsOutOfTerms`).
 
 ## Read, and judged harmless
 
@@ -52,6 +53,5 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - Before `finalize`, a moving casualty gets two nearly equal holds, and a blank AIS message 5 may make a node of 0.12.0 refuse a whole batch of names.
 
 - A worker of 0.12.0 may drop an added shard's briefing. Undoing `identify` may leave an alert with the other caller's position. One trail had a gap of 24 s under short pauses.
-- `Overflow.catchUp` deletes unlisted bundles after ten minutes, which after a rewind may be the last copies. A full audit log may refuse an acknowledgement or a sign-out.
-- Before `finalize`, a drawn era has only 80 terms, so many elections could cross into another. Rewinds of several nodes have had no independent test since that change.
 - Passages may omit a slow reporter that the export has. Two marine radars with no tags that reconnect from one host may swap their sensors' names.
+- Rewinds of several nodes have had no independent test since eras were made finer.

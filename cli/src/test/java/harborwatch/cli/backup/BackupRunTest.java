@@ -25,6 +25,7 @@ import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -157,6 +158,17 @@ final class BackupRunTest {
         assertThat(rowsAfterRun("orders", edit("orders", Map.of("zone", "new"))))
                 .containsOnlyKeys("zone");
         assertThat(rowsAfterRun("orders", edit("orders", revived))).containsOnlyKeys("zone", "list");
+    }
+
+    @Test
+    @KnownBug("revived-rows-before-finalize")
+    void soItDoesBeforeTheUpgradeIsFinalized() throws Exception {
+        Map<String, String> revived = edit("orders", Map.of("list", "detain"));
+        ClusterState oldDisk = registry;
+        rowsAfterRun("orders", edit("orders", Map.of(), "list"));
+        registry = new Leaps(oldDisk).to(200);
+
+        assertThat(rowsAfterRun("orders", revived)).isEmpty();
     }
 
     @Test

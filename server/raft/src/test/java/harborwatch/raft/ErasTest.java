@@ -2,6 +2,7 @@ package harborwatch.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,13 @@ final class ErasTest {
     @Test
     void soDoThoseWhoseClocksReadTheSameSecondBeforeTheUpgradeIsFinalized() {
         assertThat(drawnAt(BEGAN_MS + HOUR_MS, 1)).isNotEqualTo(drawnAt(BEGAN_MS + HOUR_MS, 2));
+    }
+
+    @Test
+    @KnownBug("two-boots-can-share-an-era")
+    void soDoAllOfThreeHundredSuchBoots() {
+        assertThat(IntStream.range(0, 300).mapToObj(boot -> drawnAt(BEGAN_MS + HOUR_MS, boot)))
+                .doesNotHaveDuplicates();
     }
 
     @Test

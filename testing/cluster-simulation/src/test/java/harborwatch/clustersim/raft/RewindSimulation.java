@@ -44,6 +44,7 @@ public final class RewindSimulation {
     private LogEnd served = LogEnd.EMPTY;
     private long rewoundAfter;
     private boolean hasVouched;
+    private int elections;
 
     private RewindSimulation(long seed, boolean bootsAtOneTime) {
         this.bootsAtOneTime = bootsAtOneTime;
@@ -79,6 +80,13 @@ public final class RewindSimulation {
         new RewindSimulation(seed, true).runRounds();
     }
 
+    /** The same, with more elections between two boots than an era of that time has terms. */
+    public static void runWithManyElections(long seed) {
+        var simulation = new RewindSimulation(seed, true);
+        simulation.elections = 100;
+        simulation.runRounds();
+    }
+
     private void runRounds() {
         snapshots.add(new Snapshot(log.operator.settled(), Map.of()));
         log.operator.startMembers();
@@ -104,6 +112,11 @@ public final class RewindSimulation {
     }
 
     private void goOn() {
+        for (int held = 0; held < elections; held++) {
+            long term = served.term();
+            members().forEach(server -> server.tell(raft -> raft.resign(term, "a fault")));
+            await(() -> served.term() > term);
+        }
         strike();
         settle();
         if (random.nextBoolean()) {

@@ -28,6 +28,11 @@ class RewindSimulationTest {
         assertThatNoneBreaks(SEEDS / 10, RewindSimulation::runWithoutBatteries);
     }
 
+    @Test
+    void norIfAnEraOfThatTimeRunsOutOfTerms() {
+        assertThatNoneBreaks(SEEDS / 100, RewindSimulation::runWithManyElections);
+    }
+
     private static void assertThatNoneBreaks(long seeds, LongConsumer simulation) {
         Map<Long, String> broken = new ConcurrentSkipListMap<>();
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
