@@ -128,3 +128,8 @@ This reader wrote none of these changes.
 
 `console.test.ts` now lifts its blocks on requests after each test, and shows its overload after an empty view. No assertion changed.
 `orders.test.ts` saves its unusual exceptions in quotes, as the interface now asks, and expects the same ones back.
+
+
+## With the last fixes of saved data
+
+- `IncidentBundleTest.soIsOneFromTheWeekBefore` now writes and removes its note through the endpoints, where it had only a deed. `NameWriterTest.norAfterEveryNodeHasRestarted` now restarts on a node's disk, where it had none. Both ask the same as before.

@@ -8,4 +8,4 @@
 [The first fix](backup-forgets-notes-and-zones-after-rewind.md) kept only some tables, and of an alert only its close and notes. A second, deeper rewind also replaced the kept row with an older one.
 
 A backup now keeps them all. From level 3 it [knows every edit](edit-just-after-rewind-restored-older.md), so a row that appears with none is one that a rewind revived, and is left out.
-Before `finalize` such a row is kept, since a node of 0.12.0 may have put it unnoted. A lost shelving is not restored, so that alert sounds again.
+[The time before `finalize`](revived-rows-before-finalize.md) and [shelvings](backup-forgets-shelving.md) have files of their own.

@@ -1,9 +1,9 @@
-# After all nodes have restarted at once, a late message from before can replace a destination until the ship next repeats it
+# After all nodes had restarted at once, a late message from before could replace a destination until the ship next repeated it
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a review of the fix for late voyages
-- Test: `NameWriterTest.norAfterEveryNodeHasRestarted`
+- Test: `NameWriterTest.norAfterEveryNodeHasRestarted`, `NameWriterTest.norOnceItsFileHasBeenJoinedWithMany`
 
-The times of repeats are [only in the nodes' memories](late-voyage-at-another-node.md), and a node of 0.12.0 keeps none. The ship's next message puts it
-right, usually in six minutes. A cure needs them on a disk. That was not tried.
+The times of repeats were [only in the nodes' memories](late-voyage-at-another-node.md). A node now saves them in `name-repeats/` before it answers, and the others save theirs
+at most once a second. That costs a small file for each batch of repeats, and one of up to 7 MB for each thousand of those. It was rerun on three real nodes that were killed together.

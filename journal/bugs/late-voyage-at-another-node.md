@@ -6,5 +6,5 @@
 - Test: `NameWriterTest.norDoesItAtANodeThatMissedTheRepeat`
 
 The time of a repeat was only in the memory of the node that took it. Nodes now tell each other of repeats, and ask each other before a late
-message replaces a name (`Repeats`). It costs about 14 bytes to each node for each repeated part. What remains is
-[a restart of them all](late-voyage-after-all-restart.md).
+message replaces a name (`Repeats`). It costs about 14 bytes to each node for each repeated part.
+[A restart of them all](late-voyage-after-all-restart.md) was fixed later.

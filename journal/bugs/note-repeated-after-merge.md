@@ -1,8 +1,9 @@
-# A note that is resent over a minute later is kept twice if its alert has been merged
+# A note that was resent over a minute later was kept twice if its alert had been merged
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: an independent test of the fixes of distress
-- Test: `AlertDeskTest.aNoteThatIsResentLongAfterItsAlertWasMergedIsKeptOnce`
+- Test: `AlertDeskTest.aNoteThatIsResentLongAfterItsAlertWasMergedIsKeptOnce`, `AlertDeskTest.soIsOneThatFirstCameAfterTheMergeButTheSameWordsOnALaterVersionAreNew`
 
-The note goes on to the survivor with no version, so only its age can show that it is a repeat. No fix has been tried. Left to try: the survivor keeps the version that each inherited note had, and the gateway passes on the officer's.
+The note went on to the survivor with no version, so only its age could show that it was a repeat. The gateway now names the alert and the version that the officer saw,
+and the survivor keeps both for each such note. The first case was rerun on a real node.

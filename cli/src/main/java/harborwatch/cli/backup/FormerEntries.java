@@ -75,7 +75,7 @@ record FormerEntries(
                 yield lostRows(kind, last, lost, now, named::addAll);
             }
             case AUDIT -> lostRows(kind, last, lost, now, named::addAll);
-            case ENDINGS, CLOSURES -> lostRows(kind, last, lost, now, _ -> {});
+            case ENDINGS, CLOSURES, PAST_NOTES -> lostRows(kind, last, lost, now, _ -> {});
             case LAST_KNOWN -> LastKnown.lostBetween(held, now);
             // It is safer to be without a token or a mute, and the rest is soon learnt again.
             case null, default -> List.of();

@@ -33,7 +33,7 @@ final class Actions {
         }
         // The gateway takes what is meant for a merged alert on to its survivor.
         if (act.note() != null && on.alert.into == 0) {
-            on.notes.sign(act.by(), act.note(), act.version(), nowMs);
+            on.notes.sign(act.by(), act.note(), act.version(), act.via(), nowMs);
         }
         if (!on.isOpen() || isOvertaken) {
             return Result.DONE;

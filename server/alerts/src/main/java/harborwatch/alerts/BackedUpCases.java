@@ -1,6 +1,8 @@
 package harborwatch.alerts;
 
+import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Restore;
+import org.jspecify.annotations.Nullable;
 
 /** What a backup may know of the cases that it carries. */
 public final class BackedUpCases {
@@ -13,5 +15,23 @@ public final class BackedUpCases {
         }
         Case its = Case.decode(restore.itsCase(), restore.alert());
         return its.stands() && its.saidMs > timeMs;
+    }
+
+    /** The shelving that holds, though the cluster may have lost its beginning or its end between two backups. */
+    public static Alert.@Nullable Mark shelvingAfter(Restore earlier, Restore later) {
+        Alert.Mark was = earlier.alert().shelved();
+        Alert now = later.alert();
+        if (earlier.itsCase().length == 0 || later.itsCase().length == 0 || shelvedIn(later) > shelvedIn(earlier)) {
+            return now.shelved();
+        }
+        boolean stillCovers = was != null
+                && was.timeMs() > now.origin().timeMs()
+                && now.escalatedIn() == earlier.alert().escalatedIn()
+                && now.priority() == earlier.alert().priority();
+        return stillCovers ? was : null;
+    }
+
+    private static long shelvedIn(Restore restore) {
+        return Case.decode(restore.itsCase(), restore.alert()).shelvedIn;
     }
 }

@@ -63,6 +63,7 @@ final class Case {
     private static final int CALL_BY_LABEL = NOTES + 8;
     private static final int OWN_CALL = NOTES + 9;
     private static final int UNPLACED_CALL = NOTES + 10;
+    private static final int NOTE_ORIGINS = NOTES + 11;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -119,7 +120,7 @@ final class Case {
     /** By each alert that was merged into it, its own version then. */
     private final SequencedMap<Long, Long> absorbed = new LinkedHashMap<>(0);
 
-    /** The last version in which an officer began or ended a shelving. */
+    /** The last version in which an officer began or ended a shelving, or a merge ended it. */
     long shelvedIn;
 
     /** The key of the rule that raised it, an edition that has that rule, and the track that it was raised on. */
@@ -401,6 +402,9 @@ final class Case {
         if (!alert.notes.isEmpty()) {
             out.putSection(NOTES, notes::write);
         }
+        if (notes.haveOrigins()) {
+            out.putSection(NOTE_ORIGINS, notes::writeOrigins);
+        }
         if (shelvedIn != 0) {
             out.putSection(SHELVED_IN, body -> body.putVarint(shelvedIn));
         }
@@ -465,6 +469,7 @@ final class Case {
         found.published = published;
         found.heldUntilMs = heldUntilMs;
         found.notes.read(sections.reader(NOTES));
+        found.notes.readOrigins(sections.reader(NOTE_ORIGINS));
         found.shelvedIn = sections.has(SHELVED_IN) ? sections.reader(SHELVED_IN).getVarint() : 0;
 
         found.wasRestoredClosed = sections.has(RESTORED);

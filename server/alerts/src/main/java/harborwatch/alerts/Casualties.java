@@ -213,7 +213,10 @@ final class Casualties {
         older.alert.isLost &= younger.alert.isLost;
         older.alert.isStale &= younger.alert.isStale;
         older.alert.doubt = younger.alert.doubt == null ? null : older.alert.doubt;
-        older.alert.shelved = younger.alert.shelved == null ? null : older.alert.shelved;
+        if (younger.alert.shelved == null && older.alert.shelved != null) {
+            older.alert.shelved = null;
+            older.shelvedIn = older.alert.version + 1;
+        }
         older.gist.addAll(younger.gist);
         younger.mentions.forEach(older::keepMention);
         older.noteAbsorbed(younger);

@@ -8,6 +8,7 @@ import harborwatch.model.alert.AlertDraft;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps an alert's notes, and tells a request that is sent again from an officer who writes the same words again. */
 final class Notes {
@@ -21,31 +22,50 @@ final class Notes {
     /** The first version that had each of the officers' notes. */
     private final Map<Note, Long> versions = new HashMap<>(0);
 
+    /** The same among the versions of a merged alert, for the notes that were meant for that one. */
+    private final Map<Note, Origin> origins = new HashMap<>(0);
+
+    private record Origin(long alert, long version) {}
+
     Notes(AlertDraft alert) {
         this.alert = alert;
     }
 
-    /** @param seen the version that the officer saw, or 0 if the request does not say */
-    void sign(String by, String text, long seen, long nowMs) {
-        if (!isResent(by, text, seen, nowMs)) {
+    /**
+     * @param seen the version that the officer saw, or 0 if the request does not say
+     * @param via the merged alert whose version that is, or 0 if it is this one's
+     */
+    void sign(String by, String text, long seen, long via, long nowMs) {
+        if (!isResent(by, text, seen, via, nowMs)) {
             var note = new Note(by, nowMs, text);
             versions.put(note, alert.version + 1);
+            if (via != 0 && seen != 0) {
+                origins.put(note, new Origin(via, seen + 1));
+            }
             add(note);
         }
     }
 
-    private boolean isResent(String by, String text, long seen, long nowMs) {
+    private boolean isResent(String by, String text, long seen, long via, long nowMs) {
         boolean isTheirLast = true;
         for (Note note : alert.notes.reversed()) {
             if (note.by().equals(by) && note.text().equals(text)) {
-                Long version = versions.get(note);
-                return (version != null && seen != 0 && seen <= alert.version)
+                Long version = firstVersionOf(note, via);
+                return (version != null && seen != 0 && (via != 0 || seen <= alert.version))
                         ? seen < version
                         : isTheirLast && nowMs - note.timeMs() < RESENT_WITHIN_MS;
             }
             isTheirLast &= !note.by().equals(by);
         }
         return false;
+    }
+
+    private @Nullable Long firstVersionOf(Note note, long via) {
+        if (via == 0) {
+            return versions.get(note);
+        }
+        Origin origin = origins.get(note);
+        return origin != null && origin.alert == via ? origin.version : null;
     }
 
     /** The system's own. Returns false if it has said so before, as it would for every repeat of a signal. */
@@ -64,6 +84,10 @@ final class Notes {
                 remark(note.text(), note.timeMs());
             } else if (!alert.notes.contains(note)) {
                 versions.put(note, alert.version + 1);
+                Long there = others.versions.get(note);
+                if (there != null) {
+                    origins.put(note, others.origins.getOrDefault(note, new Origin(others.alert.id, there)));
+                }
                 add(note);
             }
         }
@@ -77,6 +101,7 @@ final class Notes {
                     alert.notes.stream().filter(Notes::isSystems).findFirst().orElse(alert.notes.getFirst());
             alert.notes.remove(dropped);
             versions.remove(dropped);
+            origins.remove(dropped);
         }
     }
 
@@ -87,6 +112,34 @@ final class Notes {
     /** The versions, in the order of the notes. */
     void write(ByteWriter out) {
         alert.notes.forEach(note -> out.putVarint(versions.getOrDefault(note, 0L)));
+    }
+
+    boolean haveOrigins() {
+        return !origins.isEmpty();
+    }
+
+    void writeOrigins(ByteWriter out) {
+        for (Note note : alert.notes) {
+            Origin origin = origins.get(note);
+            if (origin != null) {
+                out.putLong(note.timeMs())
+                        .putString(note.by())
+                        .putVarint(origin.alert)
+                        .putVarint(origin.version);
+            }
+        }
+    }
+
+    void readOrigins(ByteReader in) {
+        while (in.remaining() > 0) {
+            long timeMs = in.getLong();
+            String by = in.getString();
+            var origin = new Origin(in.getVarint(), in.getVarint());
+            alert.notes.stream()
+                    .filter(note -> note.timeMs() == timeMs && note.by().equals(by) && !origins.containsKey(note))
+                    .findFirst()
+                    .ifPresent(note -> origins.put(note, origin));
+        }
     }
 
     void read(ByteReader in) {

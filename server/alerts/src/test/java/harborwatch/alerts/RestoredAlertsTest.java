@@ -102,14 +102,51 @@ final class RestoredAlertsTest {
     void aBackupCanTellThatACallHasJoinedAnAlertSinceSomeTime() {
         coast.tell(0, word(true, "dsc", 290));
         coast.tell(0, word(true, "dsc", 299));
+        AlertCommand.Restore backedUp = backUp();
+
+        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 295_000)).isTrue();
+        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 299_500)).isFalse();
+    }
+
+    @Test
+    void aBackupCanTellALostShelvingFromOneThatHasEnded() {
+        coast.tell(0, mention("TAKING WATER"));
+        AlertCommand.Restore before = backUp();
+        AlertCommand.Restore shelved = shelveFor(MINUTE_MS);
+        AlertCommand.Restore ended = shelveFor(0);
+        assertThat(BackedUpCases.shelvingAfter(shelved, before)).as("lost").isNotNull();
+        assertThat(BackedUpCases.shelvingAfter(before, shelved)).as("new").isNotNull();
+        assertThat(BackedUpCases.shelvingAfter(shelved, ended)).as("ended").isNull();
+        assertThat(BackedUpCases.shelvingAfter(ended, shelved))
+                .as("its end lost")
+                .isNull();
+
+        shelved = shelveFor(1_000);
+        coast.pass(3_000);
+        assertThat(BackedUpCases.shelvingAfter(shelved, backUp())).as("run out").isNull();
+
+        shelved = shelveFor(MINUTE_MS);
+        coast.tell(0, word(true, "dsc", 304));
+        assertThat(BackedUpCases.shelvingAfter(shelved, backUp())).as("a call").isNull();
+    }
+
+    private AlertCommand.Restore shelveFor(long ms) {
+        Alert seen = coast.only();
+        coast.tell(0, new Act(Action.SHELVE, seen.id(), seen.version(), "north", null, coast.nowMs + ms));
+        return backUp();
+    }
+
+    private AlertCommand.Restore backUp() {
         byte[] itsCase = coast.tell(0, new AlertCommand.Recall(false, Long.MIN_VALUE))
                 .recalled()
                 .getFirst()
                 .payload();
-        var backedUp = new AlertCommand.Restore(coast.only(), itsCase);
+        return new AlertCommand.Restore(coast.only(), itsCase);
+    }
 
-        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 295_000)).isTrue();
-        assertThat(BackedUpCases.wasCalledAfter(backedUp, pastMs + 299_500)).isFalse();
+    private Hear mention(String text) {
+        return new Hear(
+                new Signal(Signal.Type.MENTION, NONE, "ais", SHIP, coast.nowMs, coast.nowMs, null, text), "feed");
     }
 
     private Hear word(boolean calls, String sensor, int second) {

@@ -36,12 +36,12 @@ import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
-final class TestServer implements AutoCloseable {
+public final class TestServer implements AutoCloseable {
     public volatile Optional<String> whyNotReady = Optional.of("no shard has a worker");
 
-    static final String ADMIN = Tokens.mint();
+    public static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
-    static final Limits ROOMY = Limits.forNode(1L << 30, 4);
+    public static final Limits ROOMY = Limits.forNode(1L << 30, 4);
 
     final BlockingQueue<Observations> submitted = new LinkedBlockingQueue<>();
     final Set<Integer> senders = ConcurrentHashMap.newKeySet();
@@ -66,7 +66,7 @@ final class TestServer implements AutoCloseable {
         this(new FakeNode(), host, limits, more);
     }
 
-    TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
+    public TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
         this.node = node;
         Tokens tokens = tokensOf(node);
         IngestEndpoints.Workers recorded = (sender, batch, _, _, deadline) -> {
@@ -106,13 +106,13 @@ final class TestServer implements AutoCloseable {
         return new Tokens(Tokens.hash(ADMIN), node, node);
     }
 
-    HttpRequest.Builder request(String path, String token) {
+    public HttpRequest.Builder request(String path, String token) {
         return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
                 .timeout(Duration.ofSeconds(60))
                 .header("Authorization", "Bearer " + token);
     }
 
-    HttpResponse<String> send(HttpRequest.Builder request) {
+    public HttpResponse<String> send(HttpRequest.Builder request) {
         return sendAsync(request).join();
     }
 
@@ -121,7 +121,7 @@ final class TestServer implements AutoCloseable {
     }
 
     /** With the content type that curl sends. */
-    HttpRequest.Builder post(String path, String token, String body) {
+    public HttpRequest.Builder post(String path, String token, String body) {
         return request(path, token)
                 .header("Content-Type", "application/x-www-form-urlencoded")
                 .POST(HttpRequest.BodyPublishers.ofString(body));

@@ -152,6 +152,7 @@ public final class Node implements Closeable {
                 () -> gossip.lastReport(Topology.CONTROLLER)
                         .map(GroupReport::epoch)
                         .orElse(0L));
+        names.repeats().keepIn(new SpoolFolder(config.data().resolve("name-repeats")));
         names.repeats()
                 .shareWith(
                         peers, () -> Sets.filter(copy.get().topology().members().keySet(), gossip::isUp));

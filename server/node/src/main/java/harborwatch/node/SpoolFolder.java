@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file on this node's disk for each row that the controller has yet to save. */
+/** A file on this node's disk for each row. */
 record SpoolFolder(Path folder) implements Spool {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolFolder.class);
     private static final String SUFFIX = ".deed";

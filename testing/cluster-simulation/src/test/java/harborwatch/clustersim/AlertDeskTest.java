@@ -25,7 +25,6 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.gateway.UnavailableException;
 import harborwatch.stream.message.Message;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -172,7 +171,6 @@ final class AlertDeskTest {
     }
 
     @Test
-    @KnownBug("note-repeated-after-merge")
     void aNoteThatIsResentLongAfterItsAlertWasMergedIsKeptOnce() {
         long track = launch(SHIP, LAT_E7);
         say(Signal.Type.CALL, SHIP);
@@ -183,6 +181,21 @@ final class AlertDeskTest {
         cluster.scheduler.runFor(60_000);
 
         assertThat(alertOf(outcomeOf(note)).notes()).map(Alert.Note::text).containsExactly("No answer");
+    }
+
+    @Test
+    void soIsOneThatFirstCameAfterTheMergeButTheSameWordsOnALaterVersionAreNew() {
+        long track = launch(SHIP, LAT_E7);
+        say(Signal.Type.CALL, SHIP);
+        Alert younger = alertOf(say(Signal.Type.CALL, OTHER));
+        Alert noted = alertOf(outcomeOf(new Act(Action.NOTE, younger.id(), younger.version(), "north", "No answer")));
+        correct(Correction.Action.IDENTIFY, track, LAT_E7, OTHER);
+        cluster.scheduler.runFor(3_000);
+        var again = new Act(Action.NOTE, younger.id(), noted.version(), "north", "No answer");
+        outcomeOf(again);
+        cluster.scheduler.runFor(60_000);
+
+        assertThat(alertOf(outcomeOf(again)).notes()).map(Alert.Note::text).containsExactly("No answer", "No answer");
     }
 
     @Test

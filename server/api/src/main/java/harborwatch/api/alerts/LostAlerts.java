@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Finds what an earlier {@link AlertBackup} knows and the cluster's does not: whole alerts, and closes and notes that it has lost. */
+/** Finds what an earlier {@link AlertBackup} knows and the cluster's does not: whole alerts, and closes, shelvings and notes that it has lost. */
 public final class LostAlerts {
     /** An alert with so many drops its oldest on purpose. */
     private static final int MOST_NOTES = 100;
@@ -27,7 +27,7 @@ public final class LostAlerts {
             } else if (!is.equals(was)) {
                 Restore earlier = decode(was);
                 Restore later = decode(is);
-                Alert both = merged(earlier.alert(), later);
+                Alert both = merged(earlier, later);
                 if (!both.equals(later.alert())) {
                     byte[] itsCase = (both.isClosed() == later.alert().isClosed() ? later : earlier).itsCase();
                     lost.put(id, Base64.getEncoder().encodeToString(new Restore(both, itsCase).encode()));
@@ -37,7 +37,8 @@ public final class LostAlerts {
         return lost;
     }
 
-    private static Alert merged(Alert earlier, Restore current) {
+    private static Alert merged(Restore held, Restore current) {
+        Alert earlier = held.alert();
         Alert later = current.alert();
         Alert.Mark close = earlier.closed();
         // Whoever closed it did not see a later escalation or call.
@@ -49,6 +50,9 @@ public final class LostAlerts {
         Alert.Mark seen = earlier.acknowledged();
         if (seen != null && both.acknowledged == null && later.escalatedIn() <= earlier.escalatedIn()) {
             both.acknowledged = seen;
+        }
+        if (both.closed == null) {
+            both.shelved = BackedUpCases.shelvingAfter(held, current);
         }
         both.notes.addAll(Stream.concat(earlier.notes().stream(), later.notes().stream())
                 .filter(note -> !note.by().equals(Alert.SYSTEM) && !both.notes.contains(note))

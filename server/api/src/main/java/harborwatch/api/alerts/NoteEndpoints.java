@@ -54,6 +54,10 @@ public record NoteEndpoints(
             return new Note(note, id, identity, by, time, until, text, next);
         }
 
+        Note endedBy(long timeMs) {
+            return new Note(note, track, identity, by, time, Math.min(until, timeMs), text, heir);
+        }
+
         boolean isPartOf(Trail trail) {
             long id = TrackRows.parseId(track);
             return id == trail.track().id() || trail.mergedFrom().contains(id);
@@ -74,7 +78,7 @@ public record NoteEndpoints(
                 Access.ACKNOWLEDGE,
                 request -> Replies.when(
                         request,
-                        registry.update(TABLE, Map.of(), Set.of(request.pathParam("id"))),
+                        change(request, Map.of(), Set.of(request.pathParam("id"))),
                         _ -> Replies.json(request, Map.of())));
     }
 
@@ -153,20 +157,28 @@ public record NoteEndpoints(
         String by = Routes.caller(request).name();
         Replies.when(
                 request,
-                trailIn(request).thenCompose(trail -> {
-                    Routes.checkBeforeChange(request);
-                    return save(trail, by, text, forS);
-                }),
+                trailIn(request).thenCompose(trail -> save(request, trail, by, text, forS)),
                 note -> Replies.json(request, note));
     }
 
-    private CompletableFuture<Note> save(Trail trail, String by, String text, int forS) {
+    private CompletableFuture<Note> save(RoutingContext request, Trail trail, String by, String text, int forS) {
         long nowMs = clock.millis();
         String track = TrackRows.idText(trail.track().id());
         String id = idOf(track, by, text);
         var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
-        return registry.update(TABLE, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
+        return change(request, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
                 .thenApply(_ -> note);
+    }
+
+    private CompletableFuture<Void> change(RoutingContext request, Map<String, String> puts, Set<String> removals) {
+        var past = new PastNotes(registry);
+        return CompletableFuture.allOf(all().filter(old -> puts.containsKey(old.note) || removals.contains(old.note))
+                        .map(old -> past.keep(old, clock.millis()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> {
+                    Routes.checkBeforeChange(request);
+                    return registry.update(TABLE, puts, removals);
+                });
     }
 
     /** By the track on which it was written, so that one which is sent again takes its own place. */
@@ -189,11 +201,15 @@ public record NoteEndpoints(
     }
 
     private Stream<Note> all() {
-        return allIn(registry);
+        return rowsIn(registry);
     }
 
-    /** With those that have run out and are still kept. */
+    /** With those that have run out, and the {@link PastNotes}. */
     public static Stream<Note> allIn(Registry registry) {
+        return Stream.concat(rowsIn(registry), new PastNotes(registry).all());
+    }
+
+    private static Stream<Note> rowsIn(Registry registry) {
         return registry.table(TABLE).values().stream().map(row -> Replies.JSON.readValue(row, Note.class));
     }
 

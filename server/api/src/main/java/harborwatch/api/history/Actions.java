@@ -80,7 +80,8 @@ final class Actions {
         return Streams.concat(
                         alerts.stream().flatMap(alert -> on(alert, merged.getOrDefault(alert.alert(), List.of()))),
                         kept.stream()
-                                .map(note -> Action.noteOnTrack(note.time(), note.by(), note.track(), note.text())),
+                                .map(note -> Action.noteOnTrack(note.time(), note.by(), note.track(), note.text()))
+                                .distinct(),
                         logged)
                 .sorted(Comparator.comparingLong(Action::time))
                 .toList();

@@ -1,6 +1,7 @@
 package harborwatch.api.history;
 
 import harborwatch.api.alerts.NoteEndpoints;
+import harborwatch.api.alerts.PastNotes;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.control.registry.Tables;
 import harborwatch.history.BackupItem;
@@ -23,6 +24,7 @@ public enum BackupTable {
     ENDINGS("endings", Levels.THIRD),
     OLD_ALERTS(OldAlerts.TABLE, Levels.THIRD),
     CLOSURES(Closures.TABLE, Levels.THIRD),
+    PAST_NOTES(PastNotes.TABLE, Levels.THIRD),
     HOLDS("holds", Levels.THIRD),
     LAST_KNOWN("last-known", Levels.THIRD);
 

@@ -1,7 +1,9 @@
 package harborwatch.api.history;
 
+import com.google.common.collect.Streams;
 import harborwatch.api.access.Access;
 import harborwatch.api.alerts.NoteEndpoints;
+import harborwatch.api.alerts.PastNotes;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Endpoints;
@@ -118,7 +120,8 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
                 .join();
         return new IncidentBundle.Entered(
                 page.deeds(),
-                Stream.concat(
+                Streams.concat(
+                                new PastNotes(holds.registry()).gap().stream(),
                                 Stream.ofNullable(page.droppedUntil()).map(time -> new Period(0, time)),
                                 Stream.ofNullable(page.next()).map(time -> new Period(time, span.to())))
                         .toList(),

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ import java.util.stream.Stream;
 final class NameWriter {
     private static final int NAMES_AT_ONCE = 5_000;
     private static final int ATTEMPTS = 8;
+
+    /** A disk that stands still must not stop the names for the sake of their repeats. */
+    private static final long DISK_PATIENCE_S = 2;
 
     /** What was heard of one identity, so long ago. An ETA or a destination that is left out is kept, unlike a null. */
     record Entry(Name name, long ageMs, boolean keepsEta, boolean keepsDestination) {
@@ -188,7 +192,9 @@ final class NameWriter {
         }
         change.repeated.forEach(repeats::note);
         var _ = repeats.exchange(change.repeated.keySet());
-        answers.forEach(Runnable::run);
+        var _ = (change.repeated.isEmpty() ? CompletableFuture.allOf() : repeats.save())
+                .orTimeout(DISK_PATIENCE_S, TimeUnit.SECONDS)
+                .whenComplete((_, _) -> answers.forEach(Runnable::run));
         return true;
     }
 }

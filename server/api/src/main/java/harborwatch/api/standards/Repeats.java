@@ -1,20 +1,25 @@
 package harborwatch.api.standards;
 
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.RateLimiter;
+import harborwatch.api.people.Spool;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * When each stored name was last repeated to any node. Repeats are too many for the registry, so nodes tell each other, and ask
+ * When each stored name was last repeated to any node. Repeats are too many for the registry, so nodes save and tell them, and ask
  * before a late message replaces a name. Thread-safe.
  */
 public final class Repeats {
@@ -32,12 +37,30 @@ public final class Repeats {
     private final Long2LongLinkedOpenHashMap timeByHash = new Long2LongLinkedOpenHashMap();
     private volatile Function<ByteBuffer, List<CompletableFuture<ByteBuffer>>> others = _ -> List.of();
 
+    /** The hashes whose times are not yet on the disk. */
+    private LongSet news = new LongOpenHashSet();
+
+    private final RateLimiter othersSaves = RateLimiter.create(1);
+    private volatile Supplier<CompletableFuture<Void>> saver = CompletableFuture::allOf;
+
     Repeats(InstantSource clock) {
         this.clock = clock;
     }
 
+    /** It blocks while it loads what an earlier run has left there. */
+    public void keepIn(Spool spool) {
+        saver = new RepeatsOnDisk(this, spool)::save;
+    }
+
     public void shareWith(Peers peers, Supplier<Collection<Integer>> nodes) {
-        peers.respond(CHANNEL, (_, times) -> CompletableFuture.completedFuture(merge(times)));
+        peers.respond(CHANNEL, (_, times) -> {
+            ByteBuffer later = merge(times);
+            // The node that took them has saved them, so this copy need not be whole.
+            if (othersSaves.tryAcquire()) {
+                var _ = save();
+            }
+            return CompletableFuture.completedFuture(later);
+        });
         others = times -> nodes.get().stream()
                 .filter(node -> node != peers.self())
                 .map(node -> peers.request(node, CHANNEL, times, TIMEOUT_MS))
@@ -65,8 +88,28 @@ public final class Repeats {
                 .toArray(CompletableFuture[]::new));
     }
 
+    /** Completes once all that was noted is on this node's disk. */
+    CompletableFuture<Void> save() {
+        return saver.get();
+    }
+
+    /** What has changed since the last call, or else all, as {@link #merge} takes it. */
+    synchronized Optional<ByteWriter> takeNews(boolean all) {
+        if (news.isEmpty()) {
+            return Optional.empty();
+        }
+        var out = new ByteWriter().putByte(VERSION);
+        (all ? timeByHash.keySet() : news).forEach(hash -> out.putLong(hash).putVarint(timeByHash.get(hash)));
+        forgetNews();
+        return Optional.of(out);
+    }
+
+    synchronized void forgetNews() {
+        news = new LongOpenHashSet();
+    }
+
     /** Returns the times that are later here. */
-    private synchronized ByteBuffer merge(ByteBuffer times) {
+    synchronized ByteBuffer merge(ByteBuffer times) {
         var later = new ByteWriter().putByte(VERSION);
         for (var in = new ByteReader(times).expectVersion("repeats of names", VERSION); in.remaining() > 0; ) {
             long hash = in.getLong();
@@ -91,8 +134,10 @@ public final class Repeats {
     private void note(long hash, long time) {
         if (time > timeOf(hash)) {
             timeByHash.putAndMoveToLast(hash, time);
+            news.add(hash);
         }
         if (timeByHash.size() > MOST) {
+            news.remove(timeByHash.firstLongKey());
             timeByHash.removeFirstLong();
         }
     }

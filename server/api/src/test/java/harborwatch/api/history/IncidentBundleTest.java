@@ -3,11 +3,15 @@ package harborwatch.api.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import harborwatch.api.FakeNode;
+import harborwatch.api.TestServer;
 import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.Deed;
 import harborwatch.history.Chunk;
 import harborwatch.history.Playback;
+import harborwatch.history.Trail;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
@@ -24,18 +28,21 @@ import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
-import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +51,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     private static final long NOW = FROM + 7_200_000;
 
     private final TrackedObservations saved = new TrackedObservations();
+    private final FakeNode registry = new FakeNode();
     private final List<Deed> deeds = new ArrayList<>();
     private final List<Alert> open = new ArrayList<>();
 
@@ -142,9 +150,22 @@ class IncidentBundleTest implements IncidentBundle.Source {
     }
 
     @Test
-    @KnownBug("incident-lacks-old-removed-note")
     void soIsOneFromTheWeekBefore() throws IOException {
-        noteHoursBefore(100, "7", "{'text':'gone since','for_s':999999}");
+        var nowMs = new AtomicLong(FROM - 100 * 3_600_000L);
+        var last = new TrackRows(1);
+        last.add(7);
+        var trail = Optional.of(new Trail(new Chunk(0, 1, last, List.of(), List.of()), List.of()));
+        var notes = new NoteEndpoints(
+                registry, _ -> CompletableFuture.completedFuture(trail), () -> Instant.ofEpochMilli(nowMs.get()));
+        try (var server = new TestServer(registry, "127.0.0.1", TestServer.ROOMY, notes)) {
+            server.send(
+                    server.post("/v1/tracks/7/notes", TestServer.ADMIN, "{\"text\":\"gone since\",\"for_s\":999999}"));
+            nowMs.set(NOW);
+            String id =
+                    Iterables.getOnlyElement(registry.table(NoteEndpoints.TABLE).keySet());
+            server.send(server.request("/v1/notes/" + id, TestServer.ADMIN).DELETE());
+        }
+        assertThat(registry.table(NoteEndpoints.TABLE)).isEmpty();
         assertThat(linesOf("actions.jsonl").toString()).contains("gone since");
     }
 
@@ -177,8 +198,18 @@ class IncidentBundleTest implements IncidentBundle.Source {
                         .filter(isWanted)
                         .toList(),
                 List.of(),
-                List.of(new Note(
-                        NoteEndpoints.idOf("7", "Ada", "kept"), "7", null, "Ada", FROM - 1, NOW, "kept", null)),
+                Stream.concat(
+                                Stream.of(new Note(
+                                        NoteEndpoints.idOf("7", "Ada", "kept"),
+                                        "7",
+                                        null,
+                                        "Ada",
+                                        FROM - 1,
+                                        NOW,
+                                        "kept",
+                                        null)),
+                                NoteEndpoints.allIn(registry))
+                        .toList(),
                 zone -> Optional.of("Cable " + zone));
     }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Strings;
+import harborwatch.api.FakeSpool;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.http.ApiException;
+import harborwatch.api.people.Spool;
 import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Table;
@@ -95,13 +97,27 @@ class NameWriterTest {
     }
 
     @Test
-    @KnownBug("late-voyage-after-all-restart")
     void norAfterEveryNodeHasRestarted() {
         assertThat(afterALateNameBetweenRepeats(() -> {
                     responders.clear();
-                    return new Node();
+                    return new Node(one.disk);
                 }))
                 .isEqualTo("FIRST");
+    }
+
+    @Test
+    void norOnceItsFileHasBeenJoinedWithMany() {
+        assertThat(afterALateNameBetweenRepeats(() -> {
+                    long start = nowMs;
+                    for (int repeat = 0; repeat < RepeatsOnDisk.MOST_FILES + 2; repeat++) {
+                        nowMs = start + repeat;
+                        one.put(NORTH, named(2, "OTHER")).join();
+                    }
+                    responders.clear();
+                    return new Node(one.disk);
+                }))
+                .isEqualTo("FIRST");
+        assertThat(one.disk.some(Integer.MAX_VALUE)).hasSizeLessThan(RepeatsOnDisk.MOST_FILES);
     }
 
     private @Nullable String afterALateNameBetweenRepeats(Supplier<Node> takingTheLate) {
@@ -323,7 +339,15 @@ class NameWriterTest {
         private final List<Runnable> watchers = new ArrayList<>();
         final NameDirectory directory = new NameDirectory(this, () -> Instant.ofEpochMilli(nowMs), () -> term);
 
+        final Spool disk;
+
         Node() {
+            this(new FakeSpool());
+        }
+
+        Node(Spool disk) {
+            this.disk = disk;
+            directory.repeats().keepIn(disk);
             directory.repeats().shareWith(this, responders::keySet);
         }
 

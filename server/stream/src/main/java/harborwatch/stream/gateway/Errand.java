@@ -119,8 +119,7 @@ final class Errand {
             if (survivor == null || read.result() != Result.DONE) {
                 return done(new AlertOutcome(Result.MERGED, merged));
             }
-            // The officer has seen no version of the survivor, so the note names none.
-            var note = new Act(Action.NOTE, survivor.id(), 0, act.by(), act.note());
+            Act note = noteFor(survivor, act, merged);
             if (act.action() == Action.NOTE) {
                 return act(note);
             }
@@ -139,6 +138,14 @@ final class Errand {
                     .thenCompose(
                             acted -> acted.result() == Result.DONE && act.note() != null ? act(note) : done(acted));
         });
+    }
+
+    /** It names the alert that its officer saw. That one's last version never changes, and so cannot show a repeat. */
+    private static Act noteFor(Alert survivor, Act act, Alert merged) {
+        boolean isFirstMerge = act.via() == 0;
+        long seen = isFirstMerge && act.version() >= merged.version() ? 0 : act.version();
+        return new Act(
+                Action.NOTE, survivor.id(), seen, act.by(), act.note(), 0, isFirstMerge ? merged.id() : act.via());
     }
 
     /** It goes to the shard whose ids it is one of, so that the shard gives that id to no other. */
