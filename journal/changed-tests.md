@@ -133,3 +133,4 @@ This reader wrote none of these changes.
 ## With the last fixes of saved data
 
 - `IncidentBundleTest.soIsOneFromTheWeekBefore` now writes and removes its note through the endpoints, where it had only a deed. `NameWriterTest.norAfterEveryNodeHasRestarted` now restarts on a node's disk, where it had none. Both ask the same as before.
+- `BackupRunTest.alertsThatTheClusterNoLongerHasStayInTheirLastVersion` has a real alert in place of the text `a1`, since a run now reads it.

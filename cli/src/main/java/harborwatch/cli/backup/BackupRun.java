@@ -77,7 +77,7 @@ final class BackupRun {
         List<BackupItem> damaged = items.stream()
                 .filter(item -> !checked.contains(folder.fileOf(item, 0)) && !folder.isIntact(item))
                 .toList();
-        Gaps gaps = before.gaps().and(now.gaps()).and(missed);
+        Gaps gaps = before.gaps().and(now.gaps()).and(missed).and(seamOfARewind());
         long completeFrom = before.completeFrom();
         if (completeFrom > now.time() + Verdict.FUTURE_AFTER_MS) {
             // The clocks have gone back. A restore must not hide all that follows.
@@ -98,6 +98,17 @@ final class BackupRun {
                 now.lineage());
         folder.save(manifest);
         return new Outcome(manifest, missed, damaged, outlived, lostRows);
+    }
+
+    /**
+     * A shard that says it stood still during the last run has gone on from older disks. The folder then has two histories of its
+     * tracks, and a gap between them ends those of the first, and leaves in doubt the minutes in which both are read.
+     */
+    private Gaps seamOfARewind() {
+        return now.gaps().stalls().stream()
+                .filter(stall -> isRewound() && stall.contains(before.time()))
+                .map(stall -> Gaps.inTrails(new Period(before.time() + 1, stall.to() + 1)))
+                .reduce(Gaps.NONE, Gaps::and);
     }
 
     /** Segments are numbered, so no clock decides whether one was missed. */
@@ -182,7 +193,7 @@ final class BackupRun {
     }
 
     /** It takes the place of the versions that it holds all of. */
-    private void add(BackupItem item) throws IOException {
+    private void add(BackupItem item) throws IOException, InterruptedException {
         List<BackupItem> versions = versionsOf(item);
         boolean wasHeld = versions.removeIf(each -> folder.fileOf(each, 0).equals(folder.fileOf(item, 0)));
         if (!wasHeld && !versions.isEmpty()) {
@@ -190,7 +201,13 @@ final class BackupRun {
                     folder.read(item).orElseThrow(() -> new IOException(item.id() + " cannot be read back"));
             if (item.kind().equals(BackupItem.TABLE)) {
                 var former = new FormerEntries(
-                        folder, List.copyOf(versions), before.time(), isRewound(), now.edits(), lastVersionSeen());
+                        folder,
+                        source,
+                        List.copyOf(versions),
+                        before.time(),
+                        isRewound(),
+                        now.edits(),
+                        lastVersionSeen());
                 versions.clear();
                 versions.addAll(former.beside(item, parts, keys -> lostRows.put(item.id(), keys)));
                 return;

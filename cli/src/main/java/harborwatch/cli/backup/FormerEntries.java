@@ -2,11 +2,13 @@ package harborwatch.cli.backup;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.api.alerts.LostAlerts;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupTable;
 import harborwatch.api.sensors.LastKnown;
 import harborwatch.api.standards.LostNames;
+import harborwatch.client.RefusedException;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.Edits;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FormerEntries(
         BackupFolder folder,
+        BackupRun.Source source,
         List<BackupItem> earlier,
         long earlierAt,
         boolean isRewound,
@@ -46,7 +49,7 @@ record FormerEntries(
 
     /** Gives the table's versions, in the order of loading. {@code onLost} is told the keys that a rewind has cost. */
     List<BackupItem> beside(BackupItem current, List<byte[]> currentParts, Consumer<List<String>> onLost)
-            throws IOException {
+            throws IOException, InterruptedException {
         BackupTable kind = BackupTable.of(current.id()).orElse(null);
         Map<String, String> now = tableOf(currentParts.stream());
         BackupItem newest = kind == BackupTable.ALERTS ? earlier.getLast() : earlier.getFirst();
@@ -67,7 +70,10 @@ record FormerEntries(
         held.putAll(lost);
         List<Map.Entry<String, String>> former = switch (kind) {
             case NAMES -> lostNames(held, earlierAt, now);
-            case ALERTS -> List.copyOf(LostAlerts.between(held, now).entrySet());
+            case ALERTS -> {
+                closeTheDropped(held, now);
+                yield List.copyOf(LostAlerts.between(held, now).entrySet());
+            }
             case ORDERS, SECTORS, NOTES, HOLDS -> {
                 if (folder.isIntact(newest)) {
                     leaveOutTheRevived(current, kind, last, now, named::addAll);
@@ -90,6 +96,18 @@ record FormerEntries(
         }
         // Of an alert, the version that is loaded first counts. Of any other row, the last does.
         return kind == BackupTable.ALERTS ? versions.reversed() : versions;
+    }
+
+    private void closeTheDropped(Map<String, String> held, Map<String, String> now)
+            throws IOException, InterruptedException {
+        for (BackupItem item : DroppedAlerts.itemsFor(held, now)) {
+            try {
+                held.putAll(tableOf(Stream.of(source.read(item, 0)).filter(part -> part.length > 0)));
+            } catch (RefusedException _) {
+                // A node of 0.12.0 cannot say, so they stay open until another is asked.
+                return;
+            }
+        }
     }
 
     /** A cluster drops old names and alerts with no rewind. The few of one run are not worth a folder that fails for good. */

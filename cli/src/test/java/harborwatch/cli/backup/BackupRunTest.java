@@ -2,6 +2,8 @@ package harborwatch.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.alerts.DroppedAlerts;
+import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
@@ -55,6 +57,7 @@ final class BackupRunTest {
     private Expiry expiry = new Expiry(0, 0);
     private long trailsFrom;
     private ClusterState registry = new ClusterState(1, Topology.empty(new CellMap(9, 1)), Map.of());
+    private List<Period> stalls = List.of();
     private List<BackupItem> laterItems = List.of();
 
     BackupRunTest(@TempDir Path path) throws IOException {
@@ -96,13 +99,39 @@ final class BackupRunTest {
 
     @Test
     void alertsThatTheClusterNoLongerHasStayInTheirLastVersion() throws Exception {
-        run(table("alerts", Map.of("a", "a1", "b", alert(1, false))));
+        run(table("alerts", Map.of("a", alert(9, true), "b", alert(1, false))));
         run(table("alerts", Map.of("b", alert(2, false))));
 
         assertThat(run(table("alerts", Map.of("c", "c1"))).manifest().items().stream()
                         .flatMap(item -> folder.read(item).orElseThrow().stream())
                         .flatMap(part -> Change.readTable(new ByteReader(part)).values().stream()))
-                .containsExactlyInAnyOrder("a1", alert(2, false), "c1");
+                .containsExactlyInAnyOrder(alert(9, true), alert(2, false), "c1");
+    }
+
+    @Test
+    void anAlertThatWasClosedAndDroppedBetweenTwoRunsIsRestoredClosed() throws Exception {
+        run(table("alerts", Map.of("1", alert(1, false))));
+        assertThat(rowsAfterRun("alerts", Map.of()))
+                .as("while nothing knows its end")
+                .containsValue(alert(1, false));
+
+        Map<String, String> closed = Map.of("1", alert(2, true, "all rescued"));
+        contents.put(new BackupItem(DroppedAlerts.ITEM, "1-" + START, 1, 0), BackupEndpoints.partOf(closed, 0, 1));
+
+        assertThat(rowsAfterRun("alerts", Map.of())).isEqualTo(closed);
+    }
+
+    @Test
+    void theSeamBetweenTwoHistoriesOfTheTracksIsAGap() throws Exception {
+        ClusterState oldDisk = registry;
+        registry = new Leaps(registry).to(100);
+        run();
+        long lastRun = now - 1;
+        registry = new Leaps(oldDisk).to(200);
+        stalls = List.of(minutes(1, 5));
+        now = minute(6);
+
+        assertThat(run().manifest().gaps().trails()).containsExactly(new Period(lastRun + 1, minute(5)));
     }
 
     @Test
@@ -382,7 +411,7 @@ final class BackupRunTest {
                 List.of(items),
                 List.of(expiry),
                 trailsFrom,
-                Gaps.NONE,
+                new Gaps(List.of(), List.of(), List.of(), stalls),
                 laterItems,
                 new Leaps(registry).lineage(),
                 Edits.in(registry));

@@ -127,6 +127,17 @@ public final class Archiver {
                         .toList());
     }
 
+    public String url() {
+        return settings.url();
+    }
+
+    /** As this node last saw the archive. */
+    public long alertsExpiredBefore() {
+        return manifests.stream()
+                .mapToLong(manifest -> manifest.of(Series.ALERTS).expiredBefore())
+                .reduce(0, Math::max);
+    }
+
     /** How many shards, from the first on, have a manifest. */
     public int shardsBegun() {
         return (int)

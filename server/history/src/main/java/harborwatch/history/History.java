@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
@@ -122,6 +123,13 @@ public final class History implements AutoCloseable {
     public boolean tendArchive(Archiver.Sources sources, long nowMs) {
         return archiver.map(it -> it.work(List.copyOf(hosted.values()), directory.shardCount(), sources, nowMs))
                 .orElse(true);
+    }
+
+    /** As {@link Gaps#outages}, of this node's replicas. */
+    public List<Period> outages() {
+        return hosted.values().stream()
+                .flatMap(history -> history.outages().stream())
+                .toList();
     }
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */

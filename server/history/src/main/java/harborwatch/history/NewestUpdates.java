@@ -76,7 +76,7 @@ final class NewestUpdates {
         return paths.joined();
     }
 
-    /** Or 0, if the cluster did not come from a backup. */
+    /** Or 0, if the cluster came neither from a backup nor from old disks. */
     private static long restoredAt(List<Answer> answers) {
         return answers.stream()
                 .mapToLong(answer -> Period.after(answer.holes().outages()))

@@ -53,6 +53,7 @@ public final class ShardHistory implements CommitListener {
     private @Nullable MinuteWriter writer;
     private long writingFrom;
     private boolean isLoaded;
+    private boolean followsVouch;
     private volatile boolean isWorker;
     private volatile @Nullable Inventory inventory;
     private volatile Settled settled = Settled.NOTHING;
@@ -84,7 +85,17 @@ public final class ShardHistory implements CommitListener {
     }
 
     @Override
+    public void onVouch() {
+        followsVouch = true;
+    }
+
+    @Override
     public void onCommit(Commit commit) {
+        if (followsVouch && timeline.logTime() > 0) {
+            var unknown = new Period(timeline.logTime() + 1, commit.logTime() - 1);
+            origin = new Origin(origin.gaps().and(Gaps.outage(unknown)), origin.asOf());
+        }
+        followsVouch = false;
         if (!isLoaded) {
             stored.load();
             isLoaded = true;
@@ -219,6 +230,10 @@ public final class ShardHistory implements CommitListener {
     /** What is missing here without having expired. */
     Gaps gaps() {
         return origin.gaps().and(Gaps.inObservations(observations.unkept()));
+    }
+
+    List<Period> outages() {
+        return origin.gaps().outages();
     }
 
     Origin origin() {

@@ -26,6 +26,7 @@ import harborwatch.api.history.HistoryEndpoints;
 import harborwatch.api.history.IncidentEndpoint;
 import harborwatch.api.history.ObservationEndpoints;
 import harborwatch.api.history.OldAlerts;
+import harborwatch.api.history.Outages;
 import harborwatch.api.history.StorageEndpoint;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
@@ -60,6 +61,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.Archiver;
+import harborwatch.history.History;
 import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.node.config.NodeConfig;
@@ -113,6 +115,7 @@ final class HttpFront implements AutoCloseable {
 
     private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
+    private final History history;
     private final Overflow overflow;
     private final OldAlerts oldAlerts;
     private final InstantSource clock;
@@ -160,6 +163,7 @@ final class HttpFront implements AutoCloseable {
         listedCalls = new ListedCalls(cluster.controller(), desk);
         DiskSpace disk = DiskSpace.at(config.data());
         this.clock = clock;
+        history = data.history();
         overflow = data.overflow();
         oldAlerts = data.oldAlerts();
         webhooks = new WebhookSender(data.alerts(), oldAlerts, cluster.controller(), data.names(), clock);
@@ -219,6 +223,7 @@ final class HttpFront implements AutoCloseable {
                         ranBefore070,
                         data.backups(),
                         new AlertBackup(data.alerts(), desk),
+                        data.oldAlerts(),
                         overflow,
                         cluster::state,
                         cluster.controller(),
@@ -293,6 +298,8 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(Overflow.TEND_EVERY_MS, _ -> {
             var _ = overflow.tend();
         });
+        var outages = new Outages(cluster.controller());
+        vertx.setPeriodic(Outages.REVIEW_EVERY_MS, _ -> outages.note(history.outages()));
         var closures = new Closures(cluster.controller());
         vertx.setPeriodic(
                 Closures.REVIEW_EVERY_MS,

@@ -14,6 +14,7 @@ import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.commit.Commit;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
@@ -126,12 +127,21 @@ final class NodeProcess implements Directory, LocalShards {
     }
 
     ShardReplica newShard(int shard, ReplicatedLog log, CommitListener itsHistory) {
-        return new ShardReplica(new ShardConfig(shard, cluster.foundingCells, TICK_MS), log, context, commit -> {
-            applied.put(commit.shard(), commit.position().sequence());
-            cluster.record.onCommit(commit);
-            picture.onCommit(commit);
-            itsHistory.onCommit(commit);
-        });
+        return new ShardReplica(
+                new ShardConfig(shard, cluster.foundingCells, TICK_MS), log, context, new CommitListener() {
+                    @Override
+                    public void onCommit(Commit commit) {
+                        applied.put(commit.shard(), commit.position().sequence());
+                        cluster.record.onCommit(commit);
+                        picture.onCommit(commit);
+                        itsHistory.onCommit(commit);
+                    }
+
+                    @Override
+                    public void onVouch() {
+                        itsHistory.onVouch();
+                    }
+                });
     }
 
     @Override

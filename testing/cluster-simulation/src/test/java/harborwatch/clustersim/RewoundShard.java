@@ -4,8 +4,10 @@ import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.clustersim.CommitRecord.ObservationId;
 import harborwatch.clustersim.raft.Disk;
+import harborwatch.history.gaps.Period;
 import harborwatch.raft.Raft;
 import harborwatch.stream.message.Message;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +43,23 @@ final class RewoundShard {
     }
 
     static CommitRecord run(long seed, Hardship hardship) {
-        var cluster = new SimulatedCluster(seed, seed % 3 == 0 ? 4 : 3, 4, 30);
+        return run(clusterOf(seed), seed, hardship);
+    }
+
+    /** What the nodes' histories then name as missing. */
+    static List<Period> outagesAfter(long seed, Hardship hardship) {
+        SimulatedCluster cluster = clusterOf(seed);
+        run(cluster, seed, hardship);
+        var outages = new ArrayList<Period>();
+        cluster.hosts.forEach(host -> host.run(process -> outages.addAll(process.history.outages())));
+        return Period.union(outages.stream());
+    }
+
+    private static SimulatedCluster clusterOf(long seed) {
+        return new SimulatedCluster(seed, seed % 3 == 0 ? 4 : 3, 4, 30);
+    }
+
+    private static CommitRecord run(SimulatedCluster cluster, long seed, Hardship hardship) {
         int shard = cluster.random.nextInt(cluster.shards);
         List<Host> holders =
                 cluster.replicasOf(shard).stream().map(cluster::host).toList();

@@ -40,7 +40,7 @@ public record AlertBackup(AlertSource alerts, AlertDesk desk) {
         });
     }
 
-    private static Map<String, String> tableOf(List<Alert> alerts, Map<Long, byte[]> cases) {
+    static Map<String, String> tableOf(List<Alert> alerts, Map<Long, byte[]> cases) {
         return alerts.stream()
                 .collect(Collectors.toMap(
                         alert -> TrackRows.idText(alert.id()),

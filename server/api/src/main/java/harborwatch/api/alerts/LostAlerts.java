@@ -64,7 +64,7 @@ public final class LostAlerts {
         return both.toAlert();
     }
 
-    private static Restore decode(String row) {
+    static Restore decode(String row) {
         return Restore.decode(Base64.getDecoder().decode(row));
     }
 }

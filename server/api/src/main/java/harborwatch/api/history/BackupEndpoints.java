@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.AlertBackup;
+import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -70,6 +71,7 @@ public final class BackupEndpoints implements Endpoints {
     private final String cluster;
     private final Backups backups;
     private final AlertBackup alerts;
+    private final OldAlerts oldAlerts;
     private final Overflow overflow;
     private final Supplier<ClusterState> state;
     private final Registry registry;
@@ -109,6 +111,7 @@ public final class BackupEndpoints implements Endpoints {
             BooleanSupplier ranBefore070,
             Backups backups,
             AlertBackup alerts,
+            OldAlerts oldAlerts,
             Overflow overflow,
             Supplier<ClusterState> state,
             Registry registry,
@@ -118,6 +121,7 @@ public final class BackupEndpoints implements Endpoints {
         this.cluster = cluster;
         this.backups = backups;
         this.alerts = alerts;
+        this.oldAlerts = oldAlerts;
         this.overflow = overflow;
         this.state = state;
         this.registry = registry;
@@ -229,6 +233,10 @@ public final class BackupEndpoints implements Endpoints {
                                             parts),
                                     Thread::startVirtualThread),
                     bytes -> Replies.bytes(request, "application/octet-stream", bytes));
+        } else if (item.id().equals(DroppedAlerts.ITEM)) {
+            CompletableFuture<Map<String, String>> found = DroppedAlerts.find(version, oldAlerts);
+            Replies.when(
+                    request, found, rows -> Replies.bytes(request, "application/octet-stream", partOf(rows, 0, 1)));
         } else if (item.id().startsWith(Bundle.PREFIX)) {
             Bundle bundle = Bundle.named(item.id());
             Replies.bounded(

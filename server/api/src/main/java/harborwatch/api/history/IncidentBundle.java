@@ -21,12 +21,14 @@ import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
+import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.PublishedAlert;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,6 +138,7 @@ public final class IncidentBundle {
     private final List<Period> trailGaps = new ArrayList<>();
     private final LongSet tracks = new LongOpenHashSet();
     private final Set<String> identities = new TreeSet<>();
+    private final Set<Emergency> namelessEmergencies = EnumSet.noneOf(Emergency.class);
     private final List<PublishedAlert> alerts;
     private final List<Period> alertGaps;
     private final List<Actions.Action> actions;
@@ -259,6 +263,11 @@ public final class IncidentBundle {
         trailGaps.addAll(page.gaps());
         for (Chunk track : page.tracks()) {
             tracks.add(track.id());
+            if (track.identity() == null) {
+                page.distress()
+                        .getOrDefault(track.id(), List.of())
+                        .forEach(spell -> namelessEmergencies.add(spell.emergency()));
+            }
             // One that only passed through has no point.
             Stream.ofNullable(track.identity()).forEach(identities::add);
             track.points().stream()
@@ -275,7 +284,16 @@ public final class IncidentBundle {
                 || extent.box().contains(place.latE7(), place.lonE7())
                 || alert.otherPlaces().stream().anyMatch(extent.box()::intersects)
                 || tracks.contains(alert.track())
+                || isOfACasualtyHere(alert)
                 || tracks.contains(alert.otherTrack());
+    }
+
+    /** An alert names only its craft's newest track, and none after a restore. A namesake's too many is better than hers too few. */
+    private boolean isOfACasualtyHere(Alert alert) {
+        return alert.on() == Cause.DISTRESS
+                && (alert.identity() == null
+                        ? namelessEmergencies.contains(alert.emergency())
+                        : identities.contains(alert.identity()));
     }
 
     private TrackedObservations measuredInTime(TrackedObservations later) {

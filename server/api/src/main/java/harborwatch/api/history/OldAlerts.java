@@ -1,6 +1,7 @@
 package harborwatch.api.history;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import harborwatch.api.http.Replies;
 import harborwatch.api.overflow.Bundle;
 import harborwatch.api.overflow.Overflow;
@@ -48,7 +49,9 @@ public final class OldAlerts {
     /** Each of its rows has a period that spans all such alerts, from their raising to their last change. */
     static final String TABLE = "old-alerts";
 
-    private static final String ARCHIVED = "archived";
+    /** The archive's URL follows, since one that replaces it lacks them. */
+    private static final String ARCHIVED = "archived ";
+
     private static final String LOST = "lost";
     private static final long PATIENCE_S = 5;
     private static final BinaryOperator<Alert> NEWER = BinaryOperator.maxBy(Comparator.comparingLong(Alert::version));
@@ -131,10 +134,9 @@ public final class OldAlerts {
     /** The parts of a span in which alerts were open or changed that nothing has any more. */
     public List<Period> lostIn(Period span) {
         Stream<Period> noted = registry.table(TABLE).keySet().stream()
-                .filter(fate -> archiver.isEmpty() || !fate.equals(ARCHIVED))
-                .flatMap(this::periodOf);
-        return Period.union(
-                Stream.concat(noted, missing.stream().map(Bundle::span)).map(span::intersection));
+                .flatMap(fate -> periodOf(fate).map(whole -> lostPartOf(whole, fate)));
+        return Period.union(Streams.concat(noted, missing.stream().map(Bundle::span), new Outages(registry).all())
+                .map(span::intersection));
     }
 
     /** The row by which a restored cluster knows that it lacks some alerts of a period. */
@@ -184,7 +186,17 @@ public final class OldAlerts {
     }
 
     private boolean areArchivedIn(Period span) {
-        return archiver.isPresent() && periodOf(ARCHIVED).anyMatch(span::overlaps);
+        return archiver.stream().flatMap(it -> periodOf(fateIn(it))).anyMatch(span::overlaps);
+    }
+
+    private Period lostPartOf(Period whole, String fate) {
+        return archiver.filter(it -> fate.equals(fateIn(it)))
+                .map(it -> whole.intersection(Period.before(it.alertsExpiredBefore())))
+                .orElse(whole);
+    }
+
+    private static String fateIn(Archiver archive) {
+        return ARCHIVED + archive.url();
     }
 
     private CompletableFuture<List<Alert>> archived(Period span, Predicate<Alert> isWanted, int limit) {
@@ -212,7 +224,7 @@ public final class OldAlerts {
         List<Alert> taken =
                 asked.stream().filter(alert -> !awaited.contains(alert)).toList();
         if (!taken.isEmpty()) {
-            note(ARCHIVED, taken.stream().map(AlertLayout::spanOf));
+            note(fateIn(archiver.get()), taken.stream().map(AlertLayout::spanOf));
             taken.forEach(alert -> cleared.add(new Version(alert)));
         }
         Archiver.Report report = archiver.get().report(nowMs);

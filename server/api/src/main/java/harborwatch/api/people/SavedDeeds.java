@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import harborwatch.api.history.Outages;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
@@ -167,7 +168,11 @@ public final class SavedDeeds {
         registry.table(TABLE).values().forEach(take);
         LongSupplier end =
                 () -> byId.size() > MOST_IN_A_PAGE ? byId.lastEntry().getValue().time() : span.to();
-        long lostUntil = -1;
+        long lostUntil = new Outages(registry)
+                .all()
+                .filter(span::overlaps)
+                .mapToLong(Period::to)
+                .reduce(-1, Math::max);
         for (Bundle bundle : overflow.touching(Bundle.Kind.DEEDS, span)) {
             if (bundle.span().from() <= end.getAsLong()
                     && !overflow.read(bundle, row -> take.accept(new String(row, UTF_8)))) {

@@ -1,6 +1,5 @@
 package harborwatch.api.standards;
 
-import com.google.common.primitives.Longs;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.model.Name;
@@ -69,13 +68,7 @@ final class NameChange {
             boolean called =
                     set(NameDirectory.CALLSIGN + name.identity(), name.callsign(), true, heardMs, post.caller());
             boolean described = set(NameDirectory.HULL + name.identity(), hull, true, heardMs, post.caller());
-            String voyage = name.voyage().isKnown() ? voyageAfter(entry) : null;
-            boolean bound = set(
-                    NameDirectory.VOYAGE + name.identity(),
-                    voyage,
-                    !entry.keepsEta() && !entry.keepsDestination(),
-                    heardMs,
-                    post.caller());
+            boolean bound = !name.voyage().isKnown() || setVoyage(entry, heardMs, post.caller());
             if (!named || !called || !described || !bound) {
                 refused.add(name);
             }
@@ -86,6 +79,55 @@ final class NameChange {
     /** If so, the answers are true only if the table is current. */
     boolean restsOnUnwrittenKeys() {
         return !puts.keySet().containsAll(unwritten);
+    }
+
+    /** A message need not state all of a voyage, so the repeats of a lone ETA or destination have times of their own. */
+    private boolean setVoyage(NameWriter.Entry entry, long heardMs, Grant caller) {
+        String key = NameDirectory.VOYAGE + entry.name().identity();
+        String eta = key + "\teta";
+        String destination = key + "\tdestination";
+        StoredName old = stored(key);
+        if (old != null && isOutdated(key, old, heardMs)) {
+            fillIn(key, old, entry.name().voyage(), caller);
+            return true;
+        }
+        var fresh = new NameWriter.Entry(
+                entry.name(),
+                entry.ageMs(),
+                entry.keepsEta() || (old != null && isRepeatedSince(eta, heardMs)),
+                entry.keepsDestination() || (old != null && isRepeatedSince(destination, heardMs)));
+        boolean isAllHeard = !fresh.keepsEta() && !fresh.keepsDestination();
+        boolean isSet = set(key, voyageAfter(fresh), isAllHeard, heardMs, caller);
+        Map.of(eta, fresh.keepsEta(), destination, fresh.keepsDestination()).forEach((part, isKept) -> {
+            if (!isKept && replacedLate.containsKey(key)) {
+                replacedLate.putIfAbsent(part, heardMs);
+            }
+            if (!isKept && isSet && !isAllHeard) {
+                repeated.merge(part, heardMs, Math::max);
+            }
+        });
+        return isSet;
+    }
+
+    private boolean isOutdated(String key, StoredName old, long heardMs) {
+        return (heardMs < nowMs && heardMs < old.heardMs()) || isRepeatedSince(key, heardMs);
+    }
+
+    private boolean isRepeatedSince(String key, long heardMs) {
+        return heardMs < nowMs && heardMs < Math.max(repeats.timeOf(key), repeated.getOrDefault(key, 0L));
+    }
+
+    /** No message erases an IMO number or a draught, so an older one may give those that are lacking. */
+    private void fillIn(String key, StoredName old, Voyage older, Grant caller) {
+        Voyage newer = NameDirectory.voyageOf(old.text());
+        Voyage both = newer.over(older);
+        String text = NameDirectory.textOf(new Voyage(both.imo(), both.draughtDm(), newer.eta(), newer.destination()));
+        boolean mayWrite = !isHeld(key, old) || old.holder().equals(holderOf(caller)) || caller.role() == Role.ADMIN;
+        if (mayWrite && !text.equals(old.text())) {
+            puts.put(key, new StoredName(old.heardMs(), old.holder(), text).encode());
+        } else {
+            unwritten.add(key);
+        }
     }
 
     private @Nullable String voyageAfter(NameWriter.Entry entry) {
@@ -106,9 +148,7 @@ final class NameChange {
             return true;
         }
         StoredName old = stored(key);
-        if (old != null
-                && heardMs < nowMs
-                && heardMs < Longs.max(old.heardMs(), repeats.timeOf(key), repeated.getOrDefault(key, 0L))) {
+        if (old != null && isOutdated(key, old, heardMs)) {
             unwritten.add(key);
             return true;
         }

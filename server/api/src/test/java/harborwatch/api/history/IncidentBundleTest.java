@@ -10,6 +10,7 @@ import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.Deed;
 import harborwatch.history.Chunk;
+import harborwatch.history.Distress;
 import harborwatch.history.Playback;
 import harborwatch.history.Trail;
 import harborwatch.history.archive.Extent;
@@ -20,6 +21,8 @@ import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
+import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
@@ -44,7 +47,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IncidentBundleTest implements IncidentBundle.Source {
     private static final long FROM = 1_800_000_000_000L;
@@ -54,6 +60,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     private final FakeNode registry = new FakeNode();
     private final List<Deed> deeds = new ArrayList<>();
     private final List<Alert> open = new ArrayList<>();
+    private long identity = Identity.NONE;
 
     @Test
     void farAlertsDoNotCountTowardTheLimit() throws IOException {
@@ -128,6 +135,21 @@ class IncidentBundleTest implements IncidentBundle.Source {
         alert.otherPlaces.add(Bbox.ofDegrees(0, 0, 0, 0));
         open.add(alert.toAlert());
         assertThat(linesOf("alerts.jsonl")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mmsi:240000001, mmsi:240000002, EPIRB", ", , SART"})
+    void soIsOneThatHasLostItsTrackOrHasANewOne(@Nullable String hers, @Nullable String others, Emergency theirs)
+            throws IOException {
+        identity = hers == null ? Identity.NONE : Identity.keyOf(hers);
+        for (int id = 1; id <= 2; id++) {
+            var alert = new AlertDraft(id, Cause.DISTRESS, Priority.EMERGENCY, FROM, new Alert.Origin(0, 1, FROM));
+            alert.place = new Place(Degrees.toE7(2), 0, 5);
+            alert.identity = id == 1 ? hers : others;
+            alert.emergency = id == 1 ? Emergency.EPIRB : theirs;
+            open.add(alert.toAlert());
+        }
+        assertThat(linesOf("alerts.jsonl")).singleElement().asString().contains("\"alert\":\"1\"");
     }
 
     @Test
@@ -226,6 +248,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     public Playback playback(Bbox box, long from, long to, long stepMs) {
         var last = new TrackRows(1);
         last.add(7);
+        last.setIdentity(0, identity, null);
         return new Playback(
                 Gaps.NONE.ofObservations(0),
                 NOW,
@@ -236,7 +259,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
                 Map.of(),
                 Map.of(),
                 Map.of(),
-                Map.of(),
+                Map.of(7L, List.of(new Distress(Emergency.EPIRB, from, to))),
                 Map.of());
     }
 

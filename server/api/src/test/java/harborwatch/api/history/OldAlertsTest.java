@@ -7,6 +7,7 @@ import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.api.FakeShards;
 import harborwatch.api.FolderArchive;
+import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.alert.Alert;
 import java.io.IOException;
@@ -42,6 +43,33 @@ class OldAlertsTest {
 
         archive.unmount();
         assertThatThrownBy(this::read).hasMessageContaining("cannot be used");
+    }
+
+    @Test
+    void aBackupIsToldOfADroppedAlertThatItAsksFor() {
+        archive.commit(1, List.of(closed, FakeShards.closedAt(2, NOW)));
+
+        assertThat(DroppedAlerts.find("1-" + closed.raisedMs() + ",2-5", old).join())
+                .containsOnlyKeys("1");
+    }
+
+    @Test
+    void whatOnlyAnEarlierArchiveHadIsAGap() {
+        archive.commit(1, List.of(closed));
+        assertThat(mayDrop()).isTrue();
+
+        var other = new FolderArchive(archive.folder().resolveSibling("new")).commit(0, List.of());
+        old = new OldAlerts(registry, Optional.of(other.archiver()), FakeDisks.ofOneNode(registry));
+
+        assertThat(read().gaps()).containsExactly(new Period(closed.raisedMs(), NOW));
+    }
+
+    @Test
+    void soIsWhatAShardMayHaveLostWithItsDisks() {
+        var lost = new Period(NOW - 5, NOW + 5);
+        new Outages(registry).note(List.of(lost));
+
+        assertThat(read().gaps()).containsExactly(lost);
     }
 
     @Test

@@ -10,6 +10,7 @@ import harborwatch.api.FakeDisks;
 import harborwatch.api.FakeNode;
 import harborwatch.api.FakeSpool;
 import harborwatch.api.FolderArchive;
+import harborwatch.api.history.Outages;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
 import harborwatch.history.archive.Extent;
@@ -180,6 +181,16 @@ final class AuditLogTest {
 
     private void checkRoomFor(String request, String body) {
         saved.checkRoomFor(new Deed("", nowMs.get(), "e", "Eve", "f", request, body, null));
+    }
+
+    @Test
+    void theTimeThatOldDisksMayLackIsNamedToThoseWhoReadIt() {
+        new Outages(node).note(List.of(new Period(START_MS + 10, START_MS + 20)));
+
+        assertThat(saved.read(new Period(START_MS, START_MS + 15)).join().droppedUntil())
+                .isEqualTo(START_MS + 20);
+        assertThat(saved.read(new Period(START_MS, START_MS + 9)).join().droppedUntil())
+                .isNull();
     }
 
     @Test

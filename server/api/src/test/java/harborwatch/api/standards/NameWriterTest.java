@@ -75,6 +75,29 @@ class NameWriterTest {
     }
 
     @Test
+    void aLateVoyageGivesOnlyWhatNothingNewerHasStated() {
+        long start = nowMs;
+        putVoyage(one, new Voyage(0, 0, "", "NEW"), 0);
+        nowMs = start + 120_000;
+        putVoyage(one, new Voyage(0, 0, "", "NEW"), 0);
+
+        putVoyage(other, new Voyage(0, 70, "", "BETWEEN"), 30_000);
+        putVoyage(other, new Voyage(9_074_729, 60, "", "OLDEST"), 300_000);
+
+        assertThat(other.directory.find(Identity.mmsi(1)))
+                .extracting(Name::voyage)
+                .isEqualTo(new Voyage(9_074_729, 70, "", "NEW"));
+    }
+
+    private static void putVoyage(Node node, Voyage voyage, long ageMs) {
+        var entry = new NameWriter.Entry(new Name(identity(1), null, null, Hull.UNKNOWN, voyage), ageMs, true, false);
+        node.directory
+                .writer()
+                .put(new NameWriter.Post(List.of(entry), NORTH, List.of(NORTH), () -> {}))
+                .join();
+    }
+
+    @Test
     void aLateNameDoesNotReplaceOneThatWasRepeatedSince() {
         assertThat(afterALateNameBetweenRepeats(() -> one)).isEqualTo("FIRST");
 

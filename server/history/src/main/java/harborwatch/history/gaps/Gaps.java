@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * The periods of which a backup, or a cluster that was restored from it, may lack something.
  *
- * @param outages each from a backup to its restore. Manifests of 0.7.0 have none.
+ * @param outages each from a backup to its restore, or from the end of old disks to the vouch for them. Manifests of 0.7.0 have none.
  * @param stalls the newest periods in which a shard committed nothing, so that its part of the picture stood still. They lose
  *     nothing that was saved. Manifests before 0.10.0 have none.
  */

@@ -140,6 +140,11 @@ public final class NodeMachines implements Hosting.Machines {
         }
 
         @Override
+        public void onVouch() {
+            inOrder.forEach(CommitListener::onVouch);
+        }
+
+        @Override
         public void onRestore(LogPosition position) {
             inOrder.forEach(listener -> listener.onRestore(position));
         }

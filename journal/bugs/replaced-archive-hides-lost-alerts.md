@@ -1,0 +1,8 @@
+# Once a lost archive was replaced, the closed alerts that only it had were missing with no gap
+
+- State: fixed
+- Kind: reads
+- Found by: an independent test of the operator's tools
+- Test: `OldAlertsTest.whatOnlyAnEarlierArchiveHadIsAGap`
+
+The registry said that "the archive" had them, and not which. Its row now has the URL, and any other archive's is a gap, as is the part that has expired. An archive that is moved whole to another URL gets that gap too, though its alerts are read.
