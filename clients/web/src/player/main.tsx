@@ -57,6 +57,7 @@ function actionText({ by, action, text, into, identity, for_s = 0 }: Action): st
   const shelving = for_s > 0 ? `shelved for ${durationText(for_s * 1000)}` : 'unshelved';
   const done: Record<string, string> = {
     acknowledge: 'acknowledged',
+    ask_to_acknowledge: 'asked to be acknowledged',
     close: 'closed',
     shelve: shelving,
     ask_to_shelve: `asked to be ${shelving}`,

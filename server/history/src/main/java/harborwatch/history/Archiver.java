@@ -69,7 +69,12 @@ public final class Archiver {
             boolean isInDoubt,
             List<String> damaged) {}
 
-    private record Failure(String why, long sinceMs, long lastMs) {}
+    private record Failure(String why, long sinceMs, long lastMs) {
+        /** A store that hangs holds up the next attempt for minutes, so one that is long overdue counts as failed. */
+        boolean mayPassAt(long nowMs) {
+            return Math.max(lastMs, nowMs - 2 * RETRY_MS) - sinceMs < FAILING_FOR_ALARM_MS;
+        }
+    }
 
     private static final class Replica {
         final ShardArchiver archiver;
@@ -117,9 +122,7 @@ public final class Archiver {
                                 staysBehind
                                         ? "the archive is over five minutes behind; see that every node has the same one, and can write to it"
                                         : null),
-                !staysBehind
-                        && failure.map(first -> first.lastMs - first.sinceMs < FAILING_FOR_ALARM_MS)
-                                .orElseGet(() -> isBehind(nowMs)),
+                !staysBehind && failure.map(first -> first.mayPassAt(nowMs)).orElseGet(() -> isBehind(nowMs)),
                 replicas.values().stream()
                         .flatMap(replica -> replica.archiver.damage().stream())
                         .distinct()

@@ -154,6 +154,16 @@ class ArchiveTest {
     }
 
     @Test
+    void aStoreThatHangsIsNoLongerInDoubtAfterAMinute() {
+        coast.run(2);
+        coast.store.isDown = true;
+        coast.archived.history.tendArchive(coast, coast.now + 15_000);
+
+        assertThat(coast.archiver.report(coast.now + 55_000).isInDoubt()).isTrue();
+        assertThat(coast.archiver.report(coast.now + 75_000).isInDoubt()).isFalse();
+    }
+
+    @Test
     void whileTheStoreIsDownNothingIsDroppedAndRecentReadsGoOn() {
         coast.run(60);
         coast.store.isDown = true;

@@ -8,7 +8,8 @@ import harborwatch.api.http.Deed;
 import harborwatch.api.http.Replies;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.PublishedAlert;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,9 @@ import tools.jackson.databind.JsonNode;
 final class Actions {
     private static final Pattern ON_ALERTS = Pattern.compile("POST /v1/alerts(?:/(\\p{XDigit}+))?/?(?:\\?.*)?");
     private static final Pattern NOTE = Pattern.compile("POST /v1/tracks/(\\p{XDigit}{1,16})/notes\\b.*");
+
+    /** A deed is dated before it is done. */
+    private static final long DONE_WITHIN_MS = 5_000;
 
     /** The last three are as in the request. */
     record Action(
@@ -51,7 +55,7 @@ final class Actions {
     }
 
     private final List<PublishedAlert> alerts;
-    private final LongSet alertIds = new LongOpenHashSet();
+    private final Long2ObjectMap<PublishedAlert> byId = new Long2ObjectOpenHashMap<>();
     private final LongSet tracks;
     private final Set<String> identities;
 
@@ -59,7 +63,7 @@ final class Actions {
         this.alerts = alerts;
         this.tracks = tracks;
         this.identities = identities;
-        alerts.forEach(alert -> alertIds.add(TrackRows.parseId(alert.alert())));
+        alerts.forEach(alert -> byId.put(TrackRows.parseId(alert.alert()), alert));
     }
 
     /** In order of time. {@code notes} are those that the cluster still has of the period. */
@@ -133,23 +137,32 @@ final class Actions {
                     field.apply("identity"),
                     null));
         }
-        if (!onAlerts.matches() || !action.equals("shelve")) {
+        boolean shelves = action.equals("shelve");
+        if (!onAlerts.matches() || !(shelves || action.equals("acknowledge"))) {
             return Stream.empty();
         }
         // A request for many alerts succeeds though it is refused for some.
         boolean isForOne = onAlerts.group(1) != null;
         return (isForOne ? Stream.of(onAlerts.group(1)) : body.path("versions").propertyNames().stream())
-                .filter(id -> isAmong(alertIds, id))
+                .filter(id -> isAmong(byId.keySet(), id) && (shelves || isForgotten(deed, id)))
                 .map(id -> new Action(
                         deed.time(),
                         deed.name(),
-                        isForOne ? "shelve" : "ask_to_shelve",
+                        isForOne ? action : "ask_to_" + action,
                         id,
                         null,
                         null,
                         null,
                         null,
-                        body.path("for_s").intValue(0)));
+                        shelves ? body.path("for_s").intValue(0) : null));
+    }
+
+    /** An alert that sounds again forgets its acknowledgement, and keeps the first one after that. */
+    private boolean isForgotten(Deed acknowledgement, String alert) {
+        PublishedAlert.Entry kept = byId.get(TrackRows.parseId(alert)).acknowledged();
+        return kept == null
+                || kept.time() - acknowledgement.time()
+                        > (kept.by().equals(acknowledgement.name()) ? DONE_WITHIN_MS : 0);
     }
 
     /** Without what it has only taken over from alerts that were merged into it. */

@@ -153,6 +153,21 @@ class IncidentBundleTest implements IncidentBundle.Source {
     }
 
     @Test
+    void anAcknowledgementIsThereOnceAlsoIfItsAlertHasSoundedAgain() throws IOException {
+        var alert = new AlertDraft(10, Cause.DISTRESS, Priority.EMERGENCY, FROM, new Alert.Origin(0, 1, FROM));
+        alert.acknowledged = new Alert.Mark("Boris", FROM + 9_050);
+        open.add(alert.toAlert());
+        String body = "{\"action\":\"acknowledge\"}";
+        deeds.add(new Deed("", FROM + 2_000, "t", "Anna", "f", "POST /v1/alerts/a", body, 200));
+        deeds.add(new Deed("", FROM + 9_000, "t", "Boris", "f", "POST /v1/alerts/a", body, 200));
+
+        assertThat(linesOf("actions.jsonl"))
+                .filteredOn(line -> line.contains("acknowledge"))
+                .map(line -> line.replaceAll(".*\"by\":\"|\".*", ""))
+                .containsExactly("Anna", "Boris");
+    }
+
+    @Test
     void aCorrectionOfUnknownOutcomeIsAGap() throws IOException {
         deeds.add(new Deed(
                 "", FROM + 5, "t", "Ada", "f", "POST /v1/corrections", "{\"action\":\"end\",\"track\":\"7\"}", null));
