@@ -484,18 +484,29 @@ class TransponderTest {
         assertThat(desk.liveRows()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {48, 56, 70})
+    void aBoatThatIsFirstHeardWhileItsPlotsAreRefusedIsLiveOnce(int heardS) {
+        assertLiveOnceInAClosure(heardS, second -> ship(NAME, 8 * (second - 40), 0, 8, 90));
+    }
+
     @KnownBug("untraced-doubles-under-faults")
     @Test
-    void aBoatThatIsFirstHeardWhileItsPlotsAreRefusedIsLiveOnce() {
+    void soIsOneThatHasStoppedAgainByThen() {
+        assertLiveOnceInAClosure(75, _ -> ship(NAME, 450, 0, 0, 90));
+    }
+
+    private void assertLiveOnceInAClosure(int heardS, IntConsumer transponder) {
         play(0, 40, 2, second -> scan(second, 0, 0));
         play(40, 100, 2, second -> {
             desk.overload();
-            if (second >= 70) {
-                ship(NAME, 8 * (second - 40), 0, 8, 90);
+            if (second >= heardS) {
+                transponder.accept(second);
+            }
+            if (second >= heardS + 10) {
+                assertThat(desk.liveRows()).as("at %d s", second).hasSize(1);
             }
         });
-
-        assertThat(desk.liveRows()).hasSizeLessThan(2);
     }
 
     @KnownBug("fixes-spoofed-before-any-scan")

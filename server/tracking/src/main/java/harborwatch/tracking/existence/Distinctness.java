@@ -88,10 +88,7 @@ final class Distinctness {
         if (track.isMoored() || track.isBeacon()) {
             return false;
         }
-        boolean mayBeLeft =
-                isUnfed(track) || isLongUnseen(track, clock.nowMs()) || tracks.holders.namesake(track) != null;
-        if (track.isUnconfirmed && mayBeLeft && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS) {
-            // Only a report lifts the doubt, however far the two drift apart.
+        if (staysInDoubt(track)) {
             doubt(track);
             return false;
         }
@@ -112,6 +109,13 @@ final class Distinctness {
             }
         }
         return hasFound;
+    }
+
+    /** Only a report lifts the doubt of a track that may have been left behind, however far the two drift apart. */
+    boolean staysInDoubt(Track track) {
+        return track.isUnconfirmed
+                && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS
+                && (isUnfed(track) || isUnwatched(track) || tracks.holders.namesake(track) != null);
     }
 
     private void doubt(Track track) {
@@ -330,7 +334,9 @@ final class Distinctness {
         if (wasNotFoundAgain(lost, heir)) {
             return true;
         }
-        if (!isUnfed(lost) || heir.birthMs < lost.timeMs - lost.overdueMs() || heir.timeMs <= lost.timeMs) {
+        if (!(isUnfed(lost) || isUnwatched(lost))
+                || heir.birthMs < lost.timeMs - lost.overdueMs()
+                || heir.timeMs <= lost.timeMs) {
             return false;
         }
         // Echoes of the shore come and go around a ship at its berth.
@@ -347,11 +353,16 @@ final class Distinctness {
 
     /** A boat can leave its berth while scans are lost. They are slow to count as misses again, but they do see its neighbour. */
     private boolean wasNotFoundAgain(Track lost, Track found) {
-        return isLongUnseen(lost, found.timeMs) && found.sight.count >= Tuning.LEAST_SCANS;
+        return found.timeMs - lost.timeMs > LONG_UNSEEN_MS
+                && isUnwatched(lost)
+                && found.sight.count >= Tuning.LEAST_SCANS;
     }
 
-    private boolean isLongUnseen(Track track, long timeMs) {
-        return timeMs - track.timeMs > LONG_UNSEEN_MS && !track.hasIdentity() && !isPastKnown();
+    /** While scans are lost or refused, none counts as a miss. */
+    boolean isUnwatched(Track track) {
+        return clock.nowMs() - track.timeMs > Math.max(UNFED_MS, track.overdueMs())
+                && !track.hasIdentity()
+                && !isPastKnown();
     }
 
     private boolean isUnfed(Track track) {

@@ -377,6 +377,8 @@ public final class Lifecycle {
                     !track.isLive() || isSecondSignal(track) || (!track.isBeacon() && isPastFinding(track, quietMs));
         } else if (track.isLive()) {
             unconfirmed = suspicion.doubts(track)
+                    // With no scans, it makes no searches that would renew the doubt.
+                    || (distinctness.isUnwatched(track) && distinctness.staysInDoubt(track))
                     || Foresight.coastsUntried(track, clock.nowMs())
                     || wildFixes.mayHaveLedClutter(track)
                     || WildFixes.isBeliedByScans(track)
