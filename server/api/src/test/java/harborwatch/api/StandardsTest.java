@@ -1,5 +1,6 @@
 package harborwatch.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
@@ -33,6 +34,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -103,6 +106,37 @@ final class StandardsTest {
         assertThat(new NameDirectory(registry, () -> Instant.EPOCH).find(Identity.mmsi(3)))
                 .isEqualTo(new Name("mmsi:000000003", "SEA LARK", "SV9"));
         assertThat(registry.hasReachedAll).isTrue();
+    }
+
+    @Test
+    void aNameWhoseSenderHasGoneDoesNotUndoALaterOne() throws Exception {
+        var cut = new CompletableFuture<Void>();
+        registry.commit = cut;
+        String body = "{\"names\":[" + entry("mmsi:000000003", "name", "OLD") + "]}";
+        try (var socket =
+                new Socket(InetAddress.getLoopbackAddress(), URI.create(origin).getPort())) {
+            String post =
+                    "POST /v1/names HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s";
+            socket.getOutputStream()
+                    .write(post.formatted(TestServer.ADMIN, body.length(), body).getBytes(UTF_8));
+            while (cut.getNumberOfDependents() == 0) {
+                Thread.sleep(5);
+            }
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+        registry.commit = CompletableFuture.allOf();
+        var config = new ApiConfig("127.0.0.1", 0, null, List::of, List.of(), TestServer.ROOMY);
+        var elsewhere = new NameEndpoints(new NameDirectory(registry, () -> Instant.ofEpochMilli(nowMs.get())), tokens);
+        int otherPort = ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), List.of(elsewhere))
+                .port();
+        server.send(request("http://127.0.0.1:" + otherPort + "/v1/names")
+                .POST(HttpRequest.BodyPublishers.ofString(body.replace("OLD", "NEW"))));
+
+        cut.complete(null);
+        postNames(entry("mmsi:000000005", "name", "NEXT IN LINE"));
+
+        assertThat(names.find(Identity.mmsi(3))).isEqualTo(new Name("mmsi:000000003", "NEW", null));
     }
 
     @Test

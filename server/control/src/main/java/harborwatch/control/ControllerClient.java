@@ -146,17 +146,16 @@ public final class ControllerClient implements Registry {
             Supplier<ByteBuffer> repeat,
             BooleanSupplier maySend,
             CompletableFuture<Boolean> timeIsUp) {
-        boolean isSent = maySend.getAsBoolean();
-        CompletableFuture<ByteBuffer> reply = isSent
-                ? peers.request(leader.getAsInt(), CHANNEL, request, TIMEOUT_MS + SlowLink.msFor(request))
-                : CompletableFuture.failedFuture(new IOException("this node is out of touch"));
+        CompletableFuture<ByteBuffer> reply =
+                peers.request(leader.getAsInt(), CHANNEL, request, TIMEOUT_MS + SlowLink.msFor(request));
         return reply.exceptionallyComposeAsync(
                 failure -> {
-                    if (timeIsUp.isDone()) {
+                    // While this node is out of touch, its client may make the change elsewhere, and then a later one.
+                    if (timeIsUp.isDone() || !maySend.getAsBoolean()) {
                         throw new CompletionException(new IOException(NO_ANSWER, failure));
                     }
                     boolean mayBeGranted =
-                            isSent && !NOT_TAKEN.matcher(failure.toString()).find();
+                            !NOT_TAKEN.matcher(failure.toString()).find();
                     return attempt(mayBeGranted ? repeat.get() : request, repeat, maySend, timeIsUp);
                 },
                 CompletableFuture.delayedExecutor(RETRY_AFTER_MS, TimeUnit.MILLISECONDS));

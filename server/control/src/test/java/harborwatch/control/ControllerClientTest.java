@@ -7,17 +7,21 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.stream.cluster.Peers;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,11 +34,12 @@ final class ControllerClientTest implements Peers {
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
     private final BlockingQueue<CompletableFuture<Long>> asked = new LinkedBlockingQueue<>();
     private final ControllerClient client;
+    private final AtomicInteger looksOutOfTouch = new AtomicInteger();
 
     ControllerClientTest() {
         var topology = Placer.found(List.of(new Member(1, "", "", "")), 9, new Placer.Policy(1, 5, 60_000));
         var copy = new StateCopy(ClusterState.initial(topology), this, Runnable::run);
-        client = new ControllerClient(this, copy, () -> 1, () -> true, new Random(1));
+        client = new ControllerClient(this, copy, () -> 1, () -> looksOutOfTouch.getAndDecrement() <= 0, new Random(1));
         ControllerClient.serve(this, _ -> {
             var version = new CompletableFuture<Long>();
             asked.add(version);
@@ -57,6 +62,17 @@ final class ControllerClientTest implements Peers {
         assertThat(asked).isEmpty();
         second.complete(0L);
         assertThat(later).allSatisfy(sync -> assertThat(sync).succeedsWithin(PATIENCE));
+    }
+
+    @Test
+    void aChangeIsNotSentAgainOnceItsNodeHasBeenOutOfTouch() throws InterruptedException {
+        CompletableFuture<Void> change = client.update("sectors", Map.of("north", "old"), Set.of());
+        looksOutOfTouch.set(1);
+
+        asked.take().completeExceptionally(new TimeoutException());
+
+        assertThat(change).failsWithin(PATIENCE).withThrowableThat().withCauseInstanceOf(IOException.class);
+        assertThat(asked).isEmpty();
     }
 
     @Override

@@ -108,9 +108,15 @@ public final class Routes {
         }
     }
 
-    /** As {@link #checkAgain}, just before a change. One that has lain in a paused node could undo a later one. */
+    /**
+     * As {@link #checkAgain}, just before a change. One that has lain in a paused node, or that its
+     * sender has given up, could undo a later one.
+     */
     public static void checkBeforeChange(RoutingContext request) {
         checkAgain(request);
+        if (!Client.contextOf(request.request().connection()).channel().isOpen()) {
+            throw new ApiException(503, "the sender of this change has gone");
+        }
         BooleanSupplier wasHeld = request.get(WAS_HELD);
         if (wasHeld != null && wasHeld.getAsBoolean()) {
             throw new ApiException(
