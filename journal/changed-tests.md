@@ -134,3 +134,10 @@ This reader wrote none of these changes.
 
 - `IncidentBundleTest.soIsOneFromTheWeekBefore` now writes and removes its note through the endpoints, where it had only a deed. `NameWriterTest.norAfterEveryNodeHasRestarted` now restarts on a node's disk, where it had none. Both ask the same as before.
 - `BackupRunTest.alertsThatTheClusterNoLongerHasStayInTheirLastVersion` has a real alert in place of the text `a1`, since a run now reads it.
+
+## With the last fixes of distress
+
+Two tests asked for an alarm to end where it now stays.
+
+- `AlertDeskTest.aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt` had the supervisor's identity cancel the ship's own call. That is now [`ambiguous`](bugs/wrong-identify-loses-call-for-good.md), and her own ends it.
+- `AlarmLifeTest.aShipCancelsACallThatWasRepeatedWithAWrongPlace` had her end a call 9 km off. That one [now stays](bugs/namesake-within-12-km-ends-reported-distress.md), and one 3 km off ends.

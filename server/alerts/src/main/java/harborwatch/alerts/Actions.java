@@ -20,6 +20,10 @@ final class Actions {
         if (act.action() != Action.NOTE && seen < on.alert.escalatedIn) {
             return Result.ESCALATED;
         }
+        if (act.action() == Action.CLOSE && act.via() != 0 && on.callByLabel != null && on.isOpen()) {
+            // Its officer has not seen the other caller, whom only a supervisor takes for the same.
+            return Result.ESCALATED;
+        }
         if (act.action() == Action.CLOSE && on.isActive() && on.alert.on != Cause.DISTRESS) {
             return Result.STILL_ACTIVE;
         }

@@ -52,7 +52,7 @@ final class Calls {
     record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {
         /** A late call's own position says more of that time than its track's does. */
         boolean mayBeFrom(Sighting craft) {
-            return craft.mayBe(caller)
+            return craft.speaksFor(caller)
                     && (isOnTrack || craft.track() == caller.track() || craft.mayBe(signal.sighting()));
         }
     }
@@ -175,7 +175,15 @@ final class Calls {
     private List<Ending> endingsAfter(Call call, List<Case> related, Fleet fleet, long nowMs) {
         List<Ending> all = endings.of(call.signal.identityKey());
         all.removeIf(end -> !call.mayBeFrom(end.craft()) || mayBeAnothers(end, call.caller, fleet));
-        related.forEach(one -> all.addAll(one.endings(fleet)));
+        long identity = call.signal.identityKey();
+        for (Case one : related) {
+            // Under another identity, only the tracker's word makes it the same craft: a supervisor's may be taken
+            // back.
+            boolean isSameCraft = identity == Identity.NONE || (call.isOnTrack && !one.isLabelled());
+            one.endings(fleet).stream()
+                    .filter(end -> isSameCraft || end.identity() == identity)
+                    .forEach(all::add);
+        }
         all.removeIf(end -> !end.covers(call.signal, nowMs));
         return all;
     }

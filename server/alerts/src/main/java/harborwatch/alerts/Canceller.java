@@ -208,7 +208,9 @@ final class Canceller {
         called.putBefore(cancellation.saidMs(), nowMs);
         Order order = cancellation.orderTo(called);
         boolean isAfter = order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs);
-        if (isAfter && isCancelledByEveryCaller(cancellation, called, fleet, nowMs)) {
+        if (isAfter
+                && isCancelledByEveryCaller(cancellation, called, fleet, nowMs)
+                && !mayBeANamesakes(cancellation, called, fleet, nowMs)) {
             cancel(called, cancellation, fleet, nowMs);
         } else if (isAfter || order == Order.UNKNOWN) {
             noteUnsure(cancellation, called, nowMs);
@@ -222,10 +224,26 @@ final class Canceller {
         }
     }
 
+    /** A ship on another track ends a call only if that is near, and she has had no alert of her own. */
+    private boolean mayBeANamesakes(Ending cancellation, Case called, Fleet fleet, long nowMs) {
+        Sighting sender = cancellation.craft();
+        if (sender.track() == 0 || called.track == 0 || sender.track() == called.track) {
+            return false;
+        }
+        return !sender.speaksFor(called.trace.last(fleet))
+                || cases.onTrack(sender.track()).stream().anyMatch(Case::stands)
+                || recentAlertsOf(cancellation.identity(), nowMs)
+                        .anyMatch(end -> end.craft().track() == sender.track());
+    }
+
     /** A supervisor who has taken two callers for one may be wrong. */
     private boolean isCancelledByEveryCaller(Ending last, Case called, Fleet fleet, long nowMs) {
         Signal byLabel = called.callByLabel;
         if (byLabel == null) {
+            Craft craft = fleet.craft(called.track);
+            if (called.isLabelled() || (craft != null && craft.shownIdentity() != craft.sentIdentity())) {
+                return last.identity() == called.calledAs;
+            }
             // A craft that has lately had an alert of its own may mean that one.
             return last.identity() == called.calledAs
                     || last.identity() == Identity.NONE

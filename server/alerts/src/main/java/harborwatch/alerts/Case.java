@@ -199,7 +199,24 @@ final class Case {
                 .toArray();
     }
 
-    /** What its cancellation or its close covers, under each of its identities. One that was merged goes on in another. */
+    /** A supervisor has given its craft another identity than the one that it sends. */
+    boolean isLabelled() {
+        return given != sends;
+    }
+
+    /** A supervisor may be wrong, so an identity that has not called is not among these. */
+    private long[] callers() {
+        if (callByLabel != null) {
+            return LongStream.concat(LongStream.of(identities()), LongStream.of(callByLabel.identityKey()))
+                    .distinct()
+                    .toArray();
+        }
+        return LongStream.of(identities())
+                .filter(identity -> identity == calledAs || !isLabelled())
+                .toArray();
+    }
+
+    /** What its cancellation or its close covers, under each caller's identity. One that was merged goes on in another. */
     List<Ending> endings(Fleet fleet) {
         if (alert.into != 0 || (isOpen() && cancelledMs == 0)) {
             return List.of();
@@ -207,7 +224,7 @@ final class Case {
         var all = new ArrayList<Ending>();
         Sighting craft = trace.last(fleet);
         var shown = new Ending.Shown(isCall(), gist, witnesses);
-        for (long identity : identities()) {
+        for (long identity : callers()) {
             if (cancelledMs != 0) {
                 all.add(new Ending(identity, craft, cancelledBy, cancellationSaidMs, cancelledMs, cancelledMs, shown));
                 continue;
@@ -267,6 +284,9 @@ final class Case {
 
     /** Keeps the newest, and a call before any mention. */
     void noteCallByLabel(Signal call) {
+        if (callByLabel == null) {
+            outdateActions();
+        }
         callByLabel = callByLabel == null
                 ? call
                 : Comparators.max(
@@ -386,7 +406,7 @@ final class Case {
 
     /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */
     void soundAgain(long nowMs) {
-        alert.escalatedIn = published == null ? 0 : published.version() + 1;
+        outdateActions();
         alert.shelved = null;
         if (alert.acknowledged != null) {
             notes.add(new Note(
@@ -395,6 +415,11 @@ final class Case {
                     "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by())));
             alert.acknowledged = null;
         }
+    }
+
+    /** Officers who have seen only an earlier version must look again. */
+    private void outdateActions() {
+        alert.escalatedIn = published == null ? 0 : published.version() + 1;
     }
 
     byte[] encode() {

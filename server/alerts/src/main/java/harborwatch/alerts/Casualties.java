@@ -100,10 +100,13 @@ final class Casualties {
             shared.calledAs = craft.sentIdentity();
             shared.alert.identity = Identity.text(craft.sentIdentity(), craft.identity());
             shared.given = craft.shownIdentity();
+            shared.trace.disown(call.place());
+            shared.alert.text = Objects.equals(shared.alert.text, call.text()) ? null : shared.alert.text;
             cases.touch(shared);
             Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
             Case raised = Objects.requireNonNull(ruling.on());
             raised.trace.isByIdentityAlone = true;
+            raised.notes.inherit(shared.notes);
             canceller.catchUp(shared, fleet, nowMs);
             canceller.catchUp(raised, fleet, nowMs);
         }

@@ -113,8 +113,9 @@ final class Mail {
         private static Letter decode(int from, byte[] bytes) {
             var letter = new Letter(from);
             Sections sections = Sections.read("a letter between shards' alerts", new ByteReader(bytes), FOUND);
-            letter.endings.addAll(Ending.readAll(sections.reader(CANCELLATIONS)));
+            // The end of an alert comes first, since it tells whose call a cancellation has meant.
             letter.endings.addAll(Ending.readAll(sections.reader(OTHER_ENDINGS)));
+            letter.endings.addAll(Ending.readAll(sections.reader(CANCELLATIONS)));
             readCraft(sections.reader(SOUGHT), sections.reader(SOUGHT_PLACES), letter.sought);
             readCraft(sections.reader(FOUND), sections.reader(FOUND_PLACES), letter.found);
             for (ByteReader in = sections.reader(CALLS); in.remaining() > 0; ) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes an alert that has no track, or has lost it, to its craft. Its shard asks all others again and again, and sends the alert to one that has
+ * Takes an alert that has no track, has lost it, or is on one that is only near, to its craft. Its shard asks all others again and again, and sends the alert to one that has
  * found a craft which fits it. Nothing here has to outlast a takeover.
  */
 final class Search {
@@ -71,8 +71,35 @@ final class Search {
                         .toList();
     }
 
+    private static boolean seeksABetter(Case one, Fleet fleet) {
+        return one.stands() && one.calledAs != Identity.NONE && one.trace.isOnlyNear(fleet);
+    }
+
+    /** Takes a case off its track if one of these is on the spot of its calls. */
+    private boolean leavesFor(Collection<Sighting> found, Case one, Fleet fleet) {
+        if (found.stream().anyMatch(one.trace::prefers)) {
+            fleet.mark(one.track, Emergency.NONE, 0);
+            one.leaveTrack();
+            cases.touch(one);
+            return true;
+        }
+        for (Sighting craft : found) {
+            if (craft.track() != one.track && one.trace.noteNamesake(craft.track())) {
+                cases.touchLazily(one);
+            }
+        }
+        return false;
+    }
+
     /** Gives a case the track of its craft, if that is here. */
     void lookHere(Case one, Fleet fleet, long nowMs) {
+        if (seeksABetter(one, fleet)) {
+            List<Sighting> here = fleet.answeringTo(one.calledAs).stream()
+                    .filter(craft -> craft.suppressedFor() == 0)
+                    .map(Craft::sighting)
+                    .toList();
+            var _ = leavesFor(here, one, fleet);
+        }
         if (!seeks(one, nowMs)) {
             return;
         }
@@ -96,13 +123,16 @@ final class Search {
 
     void ask(List<Case> all, Fleet fleet, long nowMs) {
         requests.values().removeIf(request -> nowMs - request.askedMs > 2 * ASKS_FOR_STALE_EVERY_MS);
-        List<Case> seeking = all.stream().filter(one -> seeks(one, nowMs)).toList();
+        List<Case> seeking = all.stream()
+                .filter(one -> seeks(one, nowMs) || seeksABetter(one, fleet))
+                .toList();
         boolean isUrgent = seeking.stream().anyMatch(one -> !one.alert.isStale);
         if (!seeking.isEmpty() && nowMs - askedMs >= (isUrgent ? ASKS_EVERY_MS : ASKS_FOR_STALE_EVERY_MS)) {
             askedMs = nowMs;
             for (Letter letter : mail.toAll()) {
                 letter.sought.clear();
-                seeking.forEach(one -> letter.sought.put(one.calledAs, one.trace.last(fleet)));
+                seeking.forEach(one ->
+                        letter.sought.put(one.calledAs, one.track == 0 ? one.trace.last(fleet) : one.trace.spot()));
             }
         }
     }
@@ -128,12 +158,11 @@ final class Search {
         });
         for (Map.Entry<Long, Collection<Sighting>> found : letter.found.asMap().entrySet()) {
             for (Case one : cases.answeringTo(found.getKey())) {
-                if (one.stands() && found.getValue().stream().anyMatch(craft -> one.trace.prefers(craft, fleet))) {
-                    fleet.mark(one.track, Emergency.NONE, 0);
-                    one.leaveTrack();
-                    cases.send(one, letter.from);
-                } else if ((seeks(one, nowMs) || isOnlyAPlace(one))
-                        && found.getValue().stream().anyMatch(craft -> recognises(one, craft, fleet))) {
+                boolean isWanted = seeksABetter(one, fleet)
+                        ? leavesFor(found.getValue(), one, fleet)
+                        : (seeks(one, nowMs) || isOnlyAPlace(one))
+                                && found.getValue().stream().anyMatch(craft -> recognises(one, craft, fleet));
+                if (isWanted) {
                     cases.send(one, letter.from);
                 }
             }

@@ -23,6 +23,7 @@ final class Trace {
     private static final long FOLLOWS_EVERY_MS = 10_000;
 
     private static final int MOST_NAMESAKES = 8;
+    private static final int OFF_THE_SPOT = 2;
 
     private final Case of;
     private final Set<Long> namesakes = new LinkedHashSet<>();
@@ -37,6 +38,9 @@ final class Trace {
 
     /** Only its identity has put it on a track: none of that track's reports has signalled. */
     boolean isByIdentityAlone;
+
+    /** When it was put on its track, that could not have been at the place of its calls. */
+    private boolean wasOffTheSpot;
 
     Trace(Case of) {
         this.of = of;
@@ -83,15 +87,29 @@ final class Trace {
         return isByIdentityAlone && namesakes.contains(of.track);
     }
 
-    /** Its calls all came from where that craft is, and its own track is only near them. */
-    boolean prefers(Sighting craft, Fleet fleet) {
+    /** Its calls all came from one place, and its track is only near that. A craft that is on the spot may yet be heard. */
+    boolean isOnlyNear(Fleet fleet) {
         return fleet.craft(of.track) != null
                 && isByIdentityAlone
                 && statedPlace() != null
                 && !of.hasUnplacedCall
                 && of.alert.otherPlaces.isEmpty()
-                && stated().withoutTrack().match(craft) == Match.SAME
-                && stated().withoutTrack().match(last(fleet)) != Match.SAME;
+                && !isOnTheSpot(last(fleet), wasOffTheSpot);
+    }
+
+    /** For one that {@link #isOnlyNear}. */
+    boolean prefers(Sighting craft) {
+        return craft.track() != of.track && isOnTheSpot(craft, namesakes.contains(craft.track()));
+    }
+
+    /** What only a craft within a mile of the calls may be. */
+    Sighting spot() {
+        return new Sighting(of.calledAs, 0, of.alert.place, placeMs, Float.NaN, false);
+    }
+
+    /** A craft that has been seen elsewhere does not come to fit just because time passes. */
+    private boolean isOnTheSpot(Sighting craft, boolean wasElsewhere) {
+        return spot().match(wasElsewhere ? craft.at(placeMs) : craft) == Match.SAME;
     }
 
     /** Returns whether that is news. */
@@ -136,6 +154,9 @@ final class Trace {
                 && stated().withoutTrack().match(craft.sighting().at(placeMs)) == Match.OTHER) {
             var _ = noteNamesake(craft.track());
         }
+        if (tracked == null) {
+            wasOffTheSpot = !isBorrowed && !isOnTheSpot(craft.sighting(), false);
+        }
         boolean isNews = tracked == null
                 || tracked.track() != craft.track()
                 || tracked.isCalled() != craft.isOnlyCalled()
@@ -160,6 +181,13 @@ final class Trace {
         of.alert.place = isBorrowed ? null : of.alert.place;
         isBorrowed = false;
         tracked = null;
+    }
+
+    /** For the position of a call that was never its craft's. Its track gives it another. */
+    void disown(@Nullable Place place) {
+        if (place != null && place.equals(of.alert.place)) {
+            of.alert.place = null;
+        }
     }
 
     void absorb(Trace other, long nowMs) {
@@ -193,7 +221,8 @@ final class Trace {
     }
 
     void write(ByteWriter out) {
-        out.putLong(placeMs).putByte(isBorrowed ? 1 : 0).putByte(isByIdentityAlone ? 1 : 0);
+        out.putLong(placeMs).putByte(isBorrowed ? 1 : 0);
+        out.putByte(!isByIdentityAlone ? 0 : wasOffTheSpot ? OFF_THE_SPOT : 1);
         out.putVarint(namesakes.size());
         namesakes.forEach(out::putVarint);
         if (tracked != null) {
@@ -204,7 +233,9 @@ final class Trace {
     void read(ByteReader in) {
         placeMs = in.getLong();
         isBorrowed = in.getByte() != 0;
-        isByIdentityAlone = in.getByte() != 0;
+        int placing = in.getByte();
+        isByIdentityAlone = placing != 0;
+        wasOffTheSpot = placing == OFF_THE_SPOT;
         for (int left = in.getCount(); left > 0; left--) {
             namesakes.add(in.getVarint());
         }

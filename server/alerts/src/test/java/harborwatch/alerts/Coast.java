@@ -94,6 +94,7 @@ final class Coast {
         Place place;
         float northMps;
         boolean isUnconfirmed;
+        boolean isOnlyCalled;
         Emergency emergency = Emergency.NONE;
         private long timeMs = nowMs;
 
@@ -197,7 +198,7 @@ final class Coast {
                     timeMs,
                     timeMs,
                     true,
-                    false,
+                    isOnlyCalled,
                     0);
         }
     }

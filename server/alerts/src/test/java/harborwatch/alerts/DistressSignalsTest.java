@@ -6,6 +6,7 @@ import static harborwatch.model.alert.Signal.Type.CALL;
 import static harborwatch.model.alert.Signal.Type.CANCELLATION;
 import static harborwatch.model.alert.Signal.Type.MENTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -19,6 +20,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -416,15 +418,28 @@ final class DistressSignalsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"X+ Y+ join X- X+ old, X Y", "X+ Y+ join Y- X+ X-, ''", "X+ Y+ Y- join Y-, X", "X+ X- Y+ join X-, Y"})
+    @CsvSource({
+        "X+ Y+ join X- X+ old, X Y",
+        "X+ Y+ join Y- X+ X-, ''",
+        "X+ Y+ Y- join Y-, X",
+        "X+ X- Y+ join X-, Y",
+        "X+ join Y-, X",
+        "Y+ join X-, Y",
+        "Y+ join Y- part late, X",
+        "Y+ join Y- late, X",
+        "Y+ Y- join late, X"
+    })
     void andSoInEveryOrder(String steps, String calling) {
         var identities = Map.of("X", "mmsi:240000999", "Y", SHIP);
         Ship ship = coast.ship(0, SHIP, 0);
         Hear lateCopy = word(CALL, "relay", identities.get("X"), null, 0);
+        Hear lateCall = word(CALL, "dsc", identities.get("X"), null, 0);
 
         for (String step : steps.split(" ", -1)) {
             switch (step) {
                 case "join" -> ship.label = identities.get("X");
+                case "part" -> ship.label = null;
+                case "late" -> coast.tell(0, lateCall);
                 case "old" -> coast.tell(0, lateCopy);
                 default ->
                     coast.tell(
@@ -445,6 +460,120 @@ final class DistressSignalsTest {
                 .map(Alert::identity)
                 .containsExactlyInAnyOrderElementsOf(
                         Maps.filterKeys(identities, calling::contains).values());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aCloseOfEitherAlertFromBeforeTheyWereJoinedIsRefused(int which) {
+        String other = "mmsi:240000999";
+        Ship ship = coast.ship(0, SHIP, 0);
+        say(CALL, "dsc", 0);
+        coast.tell(0, word(CALL, "dsc", other, null, 0));
+        Alert seen = coast.active().get(which);
+        ship.label = other;
+        coast.pass(2_000);
+
+        long survivor = coast.active().getFirst().id();
+        var close = new Act(Action.CLOSE, survivor, seen.version(), "north", null, 0, which == 0 ? 0 : seen.id());
+
+        assertThat(coast.tell(0, close).result()).isEqualTo(Result.ESCALATED);
+    }
+
+    @Test
+    void eachHasItsOwnPlaceAndWordsOnceTheyArePartedAndBothHaveTheNotes() {
+        String other = "mmsi:240000999";
+        Ship ship = coast.ship(0, SHIP, 0);
+        Place far = Coast.north(4_000);
+        coast.tell(
+                0, new Hear(new Signal(CALL, DISTRESS, "dsc", other, coast.nowMs, coast.nowMs, far, "FIRE"), "feed"));
+        coast.tell(0, new Act(Action.NOTE, coast.only().id(), 1, "north", "Lifeboat away"));
+        say(CALL, "dsc", 0);
+        ship.label = other;
+        coast.pass(2_000);
+
+        ship.label = null;
+        coast.pass(2_000);
+
+        assertThat(coast.active())
+                .allMatch(alert -> alert.notes().toString().contains("Lifeboat away"))
+                .extracting(Alert::identity, Alert::place, Alert::text)
+                .containsExactlyInAnyOrder(tuple(SHIP, ship.place, null), tuple(other, far, "FIRE"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+    void aCallLeavesANamesakeThatIsOnlyNearForTheShipThatIsThenHeardOnItsSpot(int shard, boolean forgets) {
+        coast.forgets = forgets;
+        Ship namesake = coast.ship(0, SHIP, 8_000);
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        coast.pass(5_000);
+
+        Ship casualty = coast.ship(shard, SHIP, 0);
+        coast.pass(3_000);
+        sayAt(CANCELLATION, SHIP, namesake.place, 0);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(casualty.id);
+        assertThat(List.of(namesake.emergency, casualty.emergency)).containsExactly(NONE, DISTRESS);
+    }
+
+    /** Either may be a wrong place of the other, since neither has sent anything but distress. */
+    @ParameterizedTest
+    @CsvSource({SHIP + ",2500,0", SHIP + ",2500,1", SHIP + ",8000,1", "mmsi:972000000,400,0"})
+    void ofTwoNamesakesThatHaveEachAnAlarmOneCancelsOnlyItsOwn(String identity, double northM, int shard) {
+        Ship rescued = coast.ship(0, identity, 0);
+        Ship casualty = coast.ship(shard, identity, northM);
+        for (Ship ship : List.of(rescued, casualty)) {
+            ship.isOnlyCalled = true;
+            ship.reports("ais", DISTRESS);
+        }
+        coast.pass(3_000);
+
+        rescued.cancels("ais");
+        coast.pass(3_000);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(casualty.id);
+    }
+
+    @Test
+    void aCalmShipCancelsNoCallOnATrackMilesOffAndIsToldSo() {
+        Ship calm = coast.ship(0, SHIP, 0);
+        Ship casualty = coast.ship(0, SHIP, 8_000);
+        casualty.isOnlyCalled = true;
+        casualty.reports("ais", DISTRESS);
+        coast.pass(3_000);
+
+        assertThat(coast.tell(0, word(CANCELLATION, "dsc", SHIP, calm.place, 0)).result())
+                .isEqualTo(Result.AMBIGUOUS);
+        assertThat(coast.only())
+                .matches(alert -> alert.isActive() && alert.notes().size() == 1);
+    }
+
+    @KnownBug("joined-call-of-unheard-namesake")
+    @Test
+    void soItDoesIfTheNamesakeHasCalledToo() {
+        Ship namesake = coast.ship(0, SHIP, 8_000);
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        sayAt(CALL, SHIP, namesake.place, 0);
+        Ship casualty = coast.ship(1, SHIP, 0);
+        coast.pass(15_000);
+
+        sayAt(CANCELLATION, SHIP, namesake.place, 0);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(casualty.id);
+    }
+
+    @Test
+    void butNotForOneThatCouldOnlyHaveComeFromThereSince() {
+        Ship near = coast.ship(0, SHIP, 8_000);
+        Ship far = coast.ship(1, SHIP, -2_200);
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        coast.pass(3_000);
+
+        coast.pass(10 * MINUTE_MS);
+        far.reports("ais", NONE);
+        coast.pass(3_000);
+
+        assertThat(coast.active()).map(Alert::track).contains(near.id);
     }
 
     @Test

@@ -154,11 +154,13 @@ class AlarmLifeTest {
         desk.assertAllApplied();
     }
 
-    @Test
-    void aShipCancelsACallThatWasRepeatedWithAWrongPlace() {
+    /** From further off, it may as well be a namesake's. */
+    @ParameterizedTest
+    @CsvSource({"3000,0", "9000,1"})
+    void aShipCancelsACallThatWasRepeatedWithAWrongPlace(double callEastM, int alarmsLeft) {
         desk.play(0, 600, second -> {
             if (second % 240 == 33) {
-                call(SHIP, 9_000);
+                call(SHIP, callEastM);
                 desk.stateError(20);
             }
             if (second == 540) {
@@ -174,7 +176,7 @@ class AlarmLifeTest {
             }
         });
 
-        assertThat(desk.alarms()).isEmpty();
+        assertThat(desk.alarms()).hasSize(alarmsLeft);
     }
 
     @Test

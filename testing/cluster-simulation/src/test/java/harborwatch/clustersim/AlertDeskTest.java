@@ -78,7 +78,8 @@ final class AlertDeskTest {
 
         assertThat(alertOf(say(Signal.Type.CALL, SHIP)).track()).isEqualTo(renamed);
         long removed = alertOf(say(Signal.Type.CALL, OTHER)).track();
-        say(Signal.Type.CANCELLATION, "mmsi:240000789");
+        assertThat(say(Signal.Type.CANCELLATION, "mmsi:240000789").result()).isEqualTo(Result.AMBIGUOUS);
+        say(Signal.Type.CANCELLATION, SHIP);
 
         assertThat(emergencyOf(renamed)).isEqualTo(Emergency.NONE);
         assertThat(emergencyOf(removed)).isEqualTo(Emergency.DISTRESS);

@@ -2,6 +2,7 @@ package harborwatch.model.alert;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,6 +85,16 @@ public record Sighting(
 
     public boolean mayBe(Sighting other) {
         return match(other) != Match.OTHER;
+    }
+
+    /** Whether this craft's word may end the other's call. Two tracks are two craft to the watch, so it takes more than a maybe. */
+    public boolean speaksFor(Sighting other) {
+        Match match = match(other);
+        if (match != Match.UNKNOWN || track == 0 || other.track == 0 || place == null || other.place == null) {
+            return match != Match.OTHER;
+        }
+        // A beacon's position is never typed in.
+        return Emergency.ofBeacon(identity) == Emergency.NONE && place.metresTo(other.place) < 2 * CALL_M;
     }
 
     /** Of the tracks and the alerts with its identity, those that fit it best: one for each craft, the likeliest first. */
