@@ -1,9 +1,6 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Condition;
-import harborwatch.model.Correction;
-import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -53,21 +50,14 @@ record Heard(Signal signal, long track, float speedMps) {
         Observations rows = turn.observations().rows();
         Map<Long, Long> successors = null;
         for (int row = 0; row < rows.size(); row++) {
-            char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
-            if (condition != Condition.NONE && isSignal(turn.observations(), row, condition)) {
+            char condition = Signal.conditionOf(rows, row);
+            if (condition != Condition.NONE && turn.observations().track(row) != TrackedObservations.NO_TRACK) {
                 successors = successors == null ? successorsIn(turn) : successors;
                 long track = lastOf(turn.observations().track(row), successors);
                 all.add(new Heard(Signal.of(rows, row, condition, turn.nowMs()), track, rows.speedMps[row]));
             }
         }
         return all;
-    }
-
-    private static boolean isSignal(TrackedObservations applied, int row, char condition) {
-        return (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition))
-                && !Aside.is(applied.rows(), row)
-                && applied.track(row) != TrackedObservations.NO_TRACK
-                && !applied.rows().sensor[row].startsWith(Correction.SENSOR_PREFIX);
     }
 
     /** By each id that the step has ended, the one that goes on for it, or 0. */

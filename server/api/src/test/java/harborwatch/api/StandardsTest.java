@@ -116,9 +116,9 @@ final class StandardsTest {
         try (var socket =
                 new Socket(InetAddress.getLoopbackAddress(), URI.create(origin).getPort())) {
             String post =
-                    "POST /v1/names HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s";
-            socket.getOutputStream()
-                    .write(post.formatted(TestServer.ADMIN, body.length(), body).getBytes(UTF_8));
+                    "POST /v1/names HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                            .formatted(TestServer.ADMIN, body.length(), body);
+            socket.getOutputStream().write(post.getBytes(UTF_8));
             while (cut.getNumberOfDependents() == 0) {
                 Thread.sleep(5);
             }

@@ -260,6 +260,27 @@ final class AlertDeskTest {
     }
 
     @Test
+    void aReportOfDistressThatCannotReachItsTrackRaisesItsAlertMeanwhile() {
+        int edgeE7 = IntStream.iterate(LAT_E7, latE7 -> latE7 + 100)
+                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
+                .findFirst()
+                .orElseThrow();
+        long casualty = launch(SHIP, edgeE7 - 400);
+        cluster.isLost = message -> message instanceof Message.Delivery;
+
+        signalFrom(edgeE7 + 400);
+        cluster.scheduler.runFor(3_000);
+        assertThat(alerts.newest.values()).filteredOn(Alert::isActive).hasSize(1);
+
+        cluster.isLost = _ -> false;
+        cluster.scheduler.runFor(10_000);
+        assertThat(alerts.newest.values())
+                .filteredOn(Alert::isActive)
+                .map(Alert::track)
+                .containsExactly(casualty);
+    }
+
+    @Test
     void aCancellationIsNotConfirmedWhileItsShardIsSilent() {
         int latE7 = awayFromHome();
         long track = launch(SHIP, latE7);

@@ -1,6 +1,8 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.Aside;
 import harborwatch.model.Condition;
+import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
@@ -53,6 +55,16 @@ public record Signal(
                 nowMs - ageMs,
                 new Place(rows.latE7[row], rows.lonE7[row], rows.errM[row] > 0 ? rows.errM[row] : ASSUMED_ERROR_M),
                 null);
+    }
+
+    /** What an observation signals, with the emergency that a beacon's identity implies; else {@link Condition#NONE}. */
+    public static char conditionOf(Observations rows, int row) {
+        char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
+        boolean signals = condition != Condition.NONE
+                && (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition))
+                && !Aside.is(rows, row)
+                && !rows.sensor[row].startsWith(Correction.SENSOR_PREFIX);
+        return signals ? condition : Condition.NONE;
     }
 
     /** Its time beside other sensors' signals. A fast clock cannot put it after its own arrival. */

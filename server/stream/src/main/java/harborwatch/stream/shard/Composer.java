@@ -413,7 +413,7 @@ final class Composer {
                 step.changes(),
                 step.observations(),
                 step.successions(),
-                tracker == null ? List.of() : record.queries(),
+                tracker == null ? List.of() : StalledCalls.after(record.queries(), outgoing.takeStalled(), logTime),
                 record.repair.versionSkip());
         record.findings.addAll(watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet()));
         watch().patrol()

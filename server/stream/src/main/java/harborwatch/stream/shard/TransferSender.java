@@ -9,6 +9,7 @@ import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.message.Message.Reminder;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 final class TransferSender {
     private static final long REMIND_AFTER_MS = 400;
     private static final long UNREACHABLE_AFTER_MS = 1_000;
+    /** Longer than a change of worker usually takes. */
+    private static final long STALLED_AFTER_MS = 2_000;
+
     private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
     private static final int NUMBERS_PER_RECORD = 4;
     private static final int MAX_WAITERS = 16;
@@ -28,6 +32,7 @@ final class TransferSender {
     private static final class Line {
         long numbered;
         long sent;
+        long takenAsStalled;
         long receiverEpoch;
         long progressAtMs;
         long remindAtMs;
@@ -69,7 +74,10 @@ final class TransferSender {
 
     /** Forgets the numbers of transfers that were composed but will not be appended. */
     void rollBack() {
-        lines.forEach((receiver, line) -> line.numbered = outbox.lastNumber(receiver));
+        lines.forEach((receiver, line) -> {
+            line.numbered = outbox.lastNumber(receiver);
+            line.takenAsStalled = 0;
+        });
     }
 
     /** The next transfer to a shard. It leaves only once it is in the committed outbox. */
@@ -134,6 +142,21 @@ final class TransferSender {
     /** As of the last {@link #send}. */
     boolean isReachable(int receiver) {
         return !unreachable.get(receiver);
+    }
+
+    /** The committed transfers whose receivers have fallen silent. This worker gives each once. */
+    List<Transfer> takeStalled() {
+        var stalled = new ArrayList<Transfer>(0);
+        busy.forEach((receiver, line) -> {
+            long after = Math.max(line.takenAsStalled, delivered.get(receiver));
+            if (outbox.lastNumber(receiver) > after && context.monotonicMs() - line.progressAtMs >= STALLED_AFTER_MS) {
+                outbox.transfersTo(receiver).stream()
+                        .filter(one -> one.number() > after)
+                        .forEach(stalled::add);
+                line.takenAsStalled = outbox.lastNumber(receiver);
+            }
+        });
+        return stalled;
     }
 
     void onMissing(int receiver) {
