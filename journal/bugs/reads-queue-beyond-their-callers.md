@@ -11,3 +11,6 @@ The queues were bounded by their length, and not by their wait. A question that 
 The making of a reply had no limit at all.
 
 Work that has not begun within 10 s is now refused, and never done. A client gets 503 if no replica had time, and 429 if its own node had none for the reply. A read that has begun is not cut short.
+
+Two clusters ran side by side, each on one core beside a busy loop, with 1,500 objects and 48 readers of playback and observations for 70 s. Before the fix 7 reads were answered, none of them begun after second 30, and 94 got 503.
+With it 101 were answered, and 22 got 503. The slowest reply still took 51 s, since a read asks up to three replicas, and may do so more than once.
