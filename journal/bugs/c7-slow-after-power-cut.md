@@ -24,4 +24,9 @@ service returned in 11.6 to 18.0 s in three runs, against 14.8 and 17.1 s before
 **With three nodes on three cores** of a busy machine, and no `precompile`, it took 13.8, 14.0 and 13.7 s. In the last run the nodes heard each other after about 8.5 s, all seven logs opened within one second
 of each other by 11 s, and so did the port. The rehearsal begins only then, so it no longer holds up a replica.
 
-**Why it is open.** Three fifths of that is the start of a JVM, and the last 2.5 s are the first request on cold code. No timer is left to shorten.
+**The port's rehearsal** then went on for up to 20 s, beside the senders that had waited, and kept the node from being ready. It now ends when they come
+(`WarmUpTest.thePortsRehearsalGivesWayOnlyToSendersThatWaitedThroughAnOutage`), so such a node meets its next flood with a port that only real traffic has warmed.
+In `faults reboot-all --objects 3000` on three cores, all nodes were ready after 15.6 and 16.2 s, against 30.6 to 35.8 s in four runs before. The longest stall did not change: 15.7 and 18.2 s, against 13.0 to 21.2 s.
+With no rehearsal at all it was 13.7 and 15.0 s.
+
+**Why it is open.** Three fifths of the stall is the start of a JVM, and the last 2.5 s are the first request on cold code. No timer is left to shorten.

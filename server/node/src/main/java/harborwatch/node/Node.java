@@ -219,6 +219,7 @@ public final class Node implements Closeable {
         // A node that has been away first learns of new shards and revoked tokens. If it cannot, it can still say why.
         if (copy.get().topology().shardCount() > 0) {
             var _ = mayServe.completeOnTimeout(null, SERVE_UNINFORMED_AFTER_MS, TimeUnit.MILLISECONDS);
+            warmUp.onReturning();
         }
         mayServe.join();
         failIfDisplaced();

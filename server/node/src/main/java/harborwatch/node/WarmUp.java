@@ -21,6 +21,7 @@ final class WarmUp {
     private final Supplier<Health> health;
     private final LongSupplier monotonicMs;
     private final Compilation compilation;
+    private volatile boolean isReturning;
     private volatile boolean busy;
     private volatile boolean done;
 
@@ -41,13 +42,19 @@ final class WarmUp {
     void run(Consumer<BooleanSupplier> ofPort, Consumer<BooleanSupplier> rehearsal, CommitProbe probe) {
         long startedMs = monotonicMs.getAsLong();
         busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
-        ofPort.accept(() -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS);
+        boolean mayEndOutage = isReturning && highestLoad() == 0;
+        ofPort.accept(() -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS || (mayEndOutage && highestLoad() > 0));
         if (busy) {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
             runWhileIdle(rehearsal, probe, startedMs);
         }
         finish(startedMs);
+    }
+
+    /** If the whole cluster was down, its senders are waiting, and not even the port's rehearsal may hold them up. */
+    void onReturning() {
+        isReturning = true;
     }
 
     boolean isDone() {

@@ -73,6 +73,25 @@ final class WarmUpTest {
         assertThat(nowMs).isBetween(9_000L, 9_100L);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            after a power cut,        true,    0,  1000
+            back beside a light load, true,  100, 20000
+            a new node,               false,   0, 20000
+            """)
+    void thePortsRehearsalGivesWayOnlyToSendersThatWaitedThroughAnOutage(
+            String situation, boolean isReturning, int firstLoad, long expectedMs) {
+        var warmUp = new WarmUp(() -> healthAt(nowMs == 0 ? firstLoad : 100), () -> nowMs, Compilation.ON_SPARE_CORES);
+        if (isReturning) {
+            warmUp.onReturning();
+        }
+
+        warmUp.run(this::rehearse, _ -> {}, drillThatIsSlowUntil(0));
+
+        assertThat(nowMs).as(situation).isEqualTo(expectedMs);
+        assertThat(warmUp.whyNotReady()).isEmpty();
+    }
+
     private void rehearse(BooleanSupplier cutShort) {
         while (rehearsedMs < WHOLE_REHEARSAL_MS && !cutShort.getAsBoolean()) {
             nowMs += 1000;
