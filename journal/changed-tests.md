@@ -92,6 +92,7 @@ The tracker's `Desk.close` now tells only the area's owner, as a node does. The 
 ## With the fixes of overload
 
 - `RouterTest.soHasWhatWaitedLongForOneThatWasCatchingUp` now has the worker answer other requests during the wait. Its first set-up cannot be told from a pause, and now asks that the report be kept.
+- `ShortOfTimeTest.withNoDeadlineItIsAllSavedInTheFloodBySendingItAgain` counted what was answered "saved" in its last 1.5 s, in which the second attempt's answer now falls too. It asks that all three are answered by then, and that the last refuses nothing.
 - The checker now calls a report that is published after over 100 s late, where it called it [lost](bugs/saved-never-published-in-overload.md). One that is never published is still lost.
 - `SpareTimeTest.aReadIsBegunSoonOrRefused` queued bare tasks, which cannot be told of a refusal. It now asks as a read does, and no longer depends on the machine's speed.
 

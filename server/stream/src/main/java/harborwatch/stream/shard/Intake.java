@@ -141,6 +141,9 @@ final class Intake {
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
     private long allowedMs = Long.MAX_VALUE;
+    /** A refusal would leave such a row in doubt, so a strain does not shorten its wait. */
+    private long resentWaitMs;
+
     private long deliveryMs;
     private long plannedDeliveryMs;
     private final SlowStart freshRows = new SlowStart();
@@ -297,11 +300,13 @@ final class Intake {
         long timelyWaitMs = isStrained && deliveryMs > LONGEST_GAP_MS
                 ? Math.max(LONGEST_STRAINED_MS - LONGEST_GAP_MS, LONGEST_MS - deliveryMs)
                 : Long.MAX_VALUE;
-        long longestWaitMs = !hasRoom
+        long anyWaitMs = !hasRoom
                 ? -1
                 : Math.min(
-                        Math.min(Math.min(longestMs, allowedMs) - pathMs, timelyWaitMs),
+                        Math.min(allowedMs - pathMs, timelyWaitMs),
                         slowStepMs == 0 ? Long.MAX_VALUE : LONGEST_MS - 2 * slowStepMs);
+        long longestWaitMs = Math.min(anyWaitMs, longestMs - pathMs);
+        resentWaitMs = Math.min(anyWaitMs, LONGEST_MS - pathMs);
         while (!urgent.isEmpty() && stepWork < MOST_STEP_ROWS / 4) {
             Batch batch = urgent.remove();
             batch.next = batch.rows();
@@ -522,7 +527,8 @@ final class Intake {
         while (!queue.batches.isEmpty() && stepWork < untilWork) {
             Batch first = queue.batches.element();
             boolean isOver = first.isExpired(nowMs) || overdue.refuses(first, wantedRows - first.wantedRows, nowMs);
-            long leftMs = isOver ? -1 : longestWaitMs - (nowMs - first.arrivedAtMs);
+            long mayWaitMs = first.submit.isResent() ? Math.max(longestWaitMs, resentWaitMs) : longestWaitMs;
+            long leftMs = isOver ? -1 : mayWaitMs - (nowMs - first.arrivedAtMs);
             if (leftMs >= 0 && takenRows >= allowedRows) {
                 return;
             }

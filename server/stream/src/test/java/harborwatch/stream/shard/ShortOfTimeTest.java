@@ -6,7 +6,6 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.shard.LoadRig.Feed;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,12 +178,12 @@ class ShortOfTimeTest {
         Observations rows = inDoubt(flood, 20_000);
 
         for (int attempt = 0; attempt < 3; attempt++) {
-            rig.resetCounts();
             resender.submit(rows, true);
             rig.run(1_500);
         }
 
-        assertThat(resender.saved).isEqualTo(20_000);
+        assertThat(resender.saved + resender.refused()).as("answered").isEqualTo(3 * 20_000);
+        assertThat(resender.lastAnswer.refusals()).isEmpty();
     }
 
     @Test
@@ -193,7 +192,6 @@ class ShortOfTimeTest {
     }
 
     @Test
-    @KnownBug("report-in-doubt-without-deadline")
     void halfAsManyAreAllSavedInTimeWhileTheFloodLasts() {
         assertThatOneAttemptSavesAllInTime(50_000);
     }
