@@ -43,7 +43,8 @@ final class WarmUp {
         long startedMs = monotonicMs.getAsLong();
         busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
         boolean mayEndOutage = isReturning && highestLoad() == 0;
-        ofPort.accept(() -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS || (mayEndOutage && highestLoad() > 0));
+        ofPort.accept(
+                () -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS || (mayEndOutage && highestLoad() > 0));
         if (busy) {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
