@@ -14,5 +14,6 @@ In 0.13.0, on twelve cores beside another cluster, `torn-tail` passed with 0.02%
 A trace put all of that case's refusals in its first seven seconds, before any fault. Since [workers are relieved sooner](../passing-queues.md#brought-back), it passed its one run on a quiet machine with nothing unsaved.
 [The whole suite](../passing-queues.md#the-runs-since) still fails on a busy one.
 
-**A lead to a loss, not traced.** In that suite, `overload-both` was void, with a build and simulations on its cores. Besides eight elections and two doubles, its checker found 90 times that a saved report had reached no stream.
-The two reports that were looked at had been sent in the run's first instant, and two streams had lost their place. The streams may have begun late, but that is a guess. The run was not repeated.
+The losses that its void run of `overload-both` reported were [the checker's own](saved-never-published-in-overload.md).
+
+`reboot-all --objects 3000` on three cores failed in three runs of eight, for an object that was live twice for 12 or 13 s. In the two that were read, both tracks dated from the moment of the kill, and the time with no node running was counted.

@@ -11,6 +11,5 @@ An earlier build failed eight runs of nine beside a second cluster, with up to 1
 The nodes' two cores are full while the coast is found, and again at the kill. In the traced failure, a successor whose rows waited 1.4 s became strained in its fifth second, and threw 164,000 away.
 Slow steps or slow delivery had ended its respite; the trace does not say which. The test is a model of long steps. It now loses 11,000 rows, where it lost 187,000.
 
-Losing a site at the national peak [refused 21 to 36%](../site-loss.md) when it was last run, before these changes. It counts here until it has been run again.
-
-The next thing to try is a respite that ends only once a quarter of its rows are overdue, and in which slow delivery shortens the wait. It was written, but not run on real processes, and so left out.
+**Tried:** a respite that ends only once a quarter of its rows are overdue, and in which slow delivery shortens the wait. With seed 22 on a quiet machine it left 0.73, 0.00 and 0.63% unsaved. Its parent, in turn with it, left 0.78, 1.40 and 0.00%,
+and the host withheld CPU in the first two of those. That shows no gain, and the test still lost 11,000 rows, so it was left out.

@@ -1,10 +1,12 @@
-# After a site was lost, its successors refused reports that could have waited
+# After a site is lost at the national peak, its successors refuse reports that could have waited
 
 - State: open
 - Kind: overload
 - Found by: a review of the records
-- Test: none that fails. A fix has yet to be shown on real processes, and passes `ShortfallsUnderLoadTest.aSuccessorThatIsShortOfTimeForSixSecondsCatchesUp`
+- Test: `ShortfallsUnderLoadTest.oneThatIsShorterOfTimeLosesLittleMoreThanWhatIsOverdue`
 
-See [the runs](../site-loss.md). A successor's queue began a strain, which refused what could have waited. It now has [a respite](../passing-queues.md#brought-back).
+See [the runs](../site-loss.md), which refused 21 to 36%. A successor's queue began a strain, which refused what could have waited. It now has [a respite](../passing-queues.md#brought-back), which cures a model of a successor that is a little short of time.
 
-Only the model confirms this. Those runs were not repeated, and [a strain can still begin](e9-full-load-refused-in-part.md) on nodes that are short of time.
+**That did not cure the real case.** One run on a quiet machine refused 34%, and 52% in the ten seconds of the loss. Nothing saved was lost, and the worst 10 s had a p99 of 2.3 s on the stream and 2.5 s on screens.
+
+The survivors' cores are full, so much of that must be refused. The test shows the rest: a worker that is too far behind for a respite throws away rows that it could still have published.

@@ -32,6 +32,16 @@ class PassingQueueTest {
     }
 
     @Test
+    @KnownBug("spare-shards-are-late")
+    void itsWaitsLeaveTimeForASlowWayToTheScreens() {
+        rig.shard.deliveryLagMs = 900;
+
+        findCoast(0.1);
+
+        assertThat(rig.longestWaitMs() + rig.shard.deliveryLagMs).isLessThan(3_000);
+    }
+
+    @Test
     @KnownBug("new-cluster-refuses-first-seconds")
     void soDoesOneOnASlowerWorker() {
         findCoast(0.13);

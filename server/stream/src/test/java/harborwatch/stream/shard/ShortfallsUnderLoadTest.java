@@ -41,6 +41,21 @@ class ShortfallsUnderLoadTest {
         assertNearlyAllSaved();
     }
 
+    /** In those seconds it is offered 36,000 rows and can serve 19,000. Another 15,000 could wait for the seconds after. */
+    @Test
+    @KnownBug("site-loss-refuses-reports")
+    void oneThatIsShorterOfTimeLosesLittleMoreThanWhatIsOverdue() {
+        settled(6_000);
+
+        rig.takeOverAfter(700);
+        rig.slowness = 3;
+        rig.run(6_000);
+        rig.slowness = 0.5;
+        rig.run(6_000);
+
+        assertThat(rig.refused()).isLessThan(10_000);
+    }
+
     @Test
     @KnownBug("c5-fault-suite-not-clean")
     void aWorkerThatWasFrozenForThreeSecondsCatchesUp() {
