@@ -17,5 +17,4 @@ This is what [remembering encounters](../encounters.md) left. One echo and one t
 
 Taking every pair that closes for two was tried. It doubled or trebled the seconds for which ships with late or drifting fixes were live twice.
 
-It can also give a long double. A ship that states no size takes a nameless neighbour, about 80 m off, for its echo, and two live tracks then share one craft's plots.
-That lasted 13 s in `real-coast` seed 2200001, and 11 s in `tessaly-storm` seed 2200004. No cure has been tried for it.
+A ship that states no size can also [take a nameless neighbour for her echo](unsized-ship-takes-nameless-neighbours-echo.md).

@@ -64,7 +64,7 @@ What failed this time:
 
 ## What 0.10.0 left, and what it costs
 
-- A ship that states no size, between two nameless tracks on its keel line, can take the wrong one until a scan splits its hull.
+- A ship that states no size, between two nameless tracks on its keel line, [can take the wrong one](unsized-ship-takes-nameless-neighbours-echo.md) until a scan splits its hull.
 - In a track's first seconds, a hull's ends can give it a false velocity. It then lives for some 10 s before scans have missed it often enough.
 - A hull that is split in up to half of all scans. One that [most scans](hull-split-in-most-scans.md) or [all](hull-split-in-every-scan.md) split is still doubled.
 - A lost track that one false plot revives, at the edge of a radar's cover, was live for 25 s once.

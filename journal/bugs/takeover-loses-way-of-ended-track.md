@@ -6,4 +6,4 @@
 - Test: `RuleAlertsTest.soIsTheWayOfATrackThatEndedWhileItWaited`
 
 Its rows went when it ended, and its last updates waited only in the worker's memory. What is left of them at the end of a step is now a row on the
-shard (`EndedWays`). A record takes 2 MB of those, which is [not always all](many-ended-ways-wait-in-memory.md).
+shard (`EndedWays`). A record takes 2 MB of those, and [the rest keep their own rows](many-ended-ways-wait-in-memory.md).

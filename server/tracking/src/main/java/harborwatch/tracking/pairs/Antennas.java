@@ -34,6 +34,8 @@ public final class Antennas {
 
     private static final double VACANT_M = 60;
     private static final double RIVAL_SHARE = 0.1;
+    /** An antenna is often near one end, so the nearer of two tracks that lie ahead and astern is not surely its hull. */
+    private static final double OPPOSITE_REACH = 1.5;
     /** Among so many craft within a hull's reach, one often lies on the line of its keel. */
     private static final int CROWD = 6;
 
@@ -91,6 +93,7 @@ public final class Antennas {
                 // Nothing is then known of which tracks scans saw it with, nor of which they saw without it.
                 tracks.detections.clear(ship);
                 ship.watchedSinceMs = (int) fix.timeMs;
+                ship.transponder.gaveUpEchoMs = fix.timeMs;
             }
         }
         return false;
@@ -131,6 +134,10 @@ public final class Antennas {
         if (isSeenToReach && Hull.isStatedLong(ship)) {
             return true;
         }
+        // Its own echo needs this long to have a track.
+        if (echo != ship && !Hull.isStatedLong(ship) && timeMs - ship.transponder.gaveUpEchoMs < NEWCOMER_MS / 2) {
+            return false;
+        }
         // A crowd's other tracks would tell, but they are starved too.
         if (tracks.clock.areScansMissing() && !room.allowsLong(ship)) {
             return false;
@@ -170,8 +177,8 @@ public final class Antennas {
 
     /** Call it with the way to the other set. A stated length leaves room for a neighbour on either side of the antenna. */
     private boolean isAboutAsLikely(Track other, Track ship, Track echo, Measurement toEcho) {
-        boolean hasAnObject =
-                (other.isOnScreen() && !other.isLean) || (other.hits > 1 && isNewcomer(other, ship.timeMs));
+        boolean hasAnObject = (other.isOnScreen() && !other.isLean)
+                || (other.hits > 1 && isNewcomer(other, ship.timeMs, NEWCOMER_MS / 2));
         if (echo == ship || other.hasIdentity() || !hasAnObject || Pair.cross(ship, other)) {
             return false;
         }
@@ -184,8 +191,9 @@ public final class Antennas {
     private boolean isAsNear(Track other, Track ship, Track echo, Measurement toEcho, long timeMs) {
         boolean isNewEcho = echo != ship;
         boolean isAtTheAntenna = toOther.length() < (ship.hasEcho() ? VACANT_M / 2 : VACANT_M);
+        boolean isOpposite = isNewEcho && toOther.east * toEcho.east + toOther.north * toEcho.north < 0;
         boolean isOnTheKeel = !other.hasIdentity()
-                && toOther.length() < toEcho.length() + LEAST_M
+                && toOther.length() < (isOpposite ? OPPOSITE_REACH : 1) * toEcho.length() + LEAST_M
                 && Hull.liesOnKeel(ship, toOther, isNewEcho);
         if (other.isLive()
                 && other.identity != ship.identity
@@ -197,7 +205,7 @@ public final class Antennas {
             return isAtTheAntenna || isOnTheKeel;
         }
         boolean mayBeABoat = isNewEcho && echo.spanMs() > NEWCOMER_MS;
-        return isNewcomer(other, timeMs)
+        return isNewcomer(other, timeMs, isNewEcho && other.isOnScreen() ? NEWCOMER_MS : NEWCOMER_MS / 2)
                 && (mayBeABoat ? isAtTheAntenna || isOnTheKeel : isAtTheAntenna && other.hits >= HITS_AT_THE_ANTENNA);
     }
 
@@ -206,7 +214,7 @@ public final class Antennas {
     }
 
     /** An echo that its ship has just lost is a newcomer, and a track that has long been there is more likely a boat. */
-    private static boolean isNewcomer(Track track, long timeMs) {
-        return track.spanMs() < NEWCOMER_MS / 2 && timeMs - track.timeMs < Detections.WINDOW_MS / 2;
+    private static boolean isNewcomer(Track track, long timeMs, long oldestMs) {
+        return track.spanMs() < oldestMs && timeMs - track.timeMs < Detections.WINDOW_MS / 2;
     }
 }

@@ -44,6 +44,8 @@ public final class Transponder {
     public boolean wasLedAway;
     /** Set while scans miss its track, and see another that has carried on from it. */
     public @Nullable LostEcho lostEcho;
+    /** When its track last gave up an echo for being another craft's. */
+    public long gaveUpEchoMs;
     /** A second identity that its aircraft has sent, and when each of the two was last heard; see {@code Partners}. */
     public long partner = Identity.NONE;
 
