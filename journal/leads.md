@@ -55,3 +55,5 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - A worker of 0.12.0 may drop an added shard's briefing. Undoing `identify` may leave an alert with the other caller's position. One trail had a gap of 24 s under short pauses.
 - Passages may omit a slow reporter that the export has. Two marine radars with no tags that reconnect from one host may swap their sensors' names.
 - Rewinds of several nodes have had no independent test since eras were made finer.
+- In the console, a misspelt `rule` in an imported file is saved as a property like any other, and a shelving's own words count toward a note's 1,000 characters. *Silence* also covers an alert that sounds again within its 30 s, and a merged alert's open log says that it was closed.
+- TAK may be told to cancel a casualty outside its box whose track is merged.

@@ -27,9 +27,13 @@ function craftText({ on, track, identity = '', name = '', sensor, count }: Alert
   return name && identity ? `${title} (${titleOf({ id: '', identity, name: '' })})` : title;
 }
 
+/** Only the cluster's own note tells that a call's alert gave way to another, and that nobody cancelled it. */
+const GAVE_WAY = /^(A later call has an alert of its own|This call had another alert)/;
+
 /** What an officer must know before acting on it. */
-export function statesOf({ on, active, lost, stale, doubt, shelved }: Alert): string[] {
-  const ended = on === 'distress' ? 'cancelled' : 'no longer active';
+export function statesOf({ on, active, lost, stale, doubt, shelved, notes }: Alert): string[] {
+  const gaveWay = notes.some(({ by, text }) => by === 'system' && GAVE_WAY.test(text));
+  const ended = on !== 'distress' ? 'no longer active' : gaveWay ? 'replaced by another alert' : 'cancelled';
   return [
     lost ? 'track lost' : !active && ended,
     active && stale && 'no longer heard',

@@ -181,7 +181,7 @@ function Corrected({ done }: { done: Undoable }) {
 
 /** It outlasts the selection, since the track that was corrected is gone. The last outcome stays in sight below the rows. */
 export function CorrectionBar() {
-  if (!supervises.value) return null;
+  if (!supervises.value && !outcome.value) return null;
   const own = undoable.value.filter(({ by, untilMs }) => by === caller.value.reply?.id && untilMs > status.value.nowMs);
   return (
     <div class="corrected">

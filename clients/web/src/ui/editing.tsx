@@ -1,6 +1,7 @@
 import { computed, useSignal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { explain } from '../server/request';
+import { outcome as barOutcome } from '../state/corrections';
 import { caller } from '../state/remote';
 import { editCount } from '../state/sectors';
 
@@ -20,6 +21,10 @@ export function useIsShown(): { current: boolean } {
   return isShown;
 }
 
+function failLate(error: unknown): void {
+  barOutcome.value = { text: `Your earlier change under Areas failed. ${explain(error)}`, bad: true };
+}
+
 /** Gives a function that sends a change, and the line that says how that went. */
 export function useEdits() {
   const said = useSignal({ text: '', bad: false });
@@ -32,7 +37,7 @@ export function useEdits() {
         said.value = { text: 'Saved.', bad: false };
         if (isShown.current) onSaved?.();
       })
-      .catch(fail)
+      .catch((error: unknown) => (isShown.current ? fail(error) : failLate(error)))
       .finally(() => editCount.value++);
   };
   const outcome = (

@@ -99,6 +99,22 @@ test('a call without a position is an alert, which goes to its ship once that is
   await soon(wordsOf(page, 240000507)).toContain('cancelled');
 });
 
+test('a text that a later one has followed is not called cancelled', async () => {
+  const say = (text: string) =>
+    desk.cluster.save(
+      '/v1/calls',
+      JSON.stringify({
+        calls: [{ sensor: 'ais', identity: 'mmsi:240000508', emergency: 'mentioned', text, time: Date.now() }],
+      }),
+    );
+  await say('FIRE IN ENGINE ROOM');
+  const page = await desk.open(VIEW);
+  await acknowledge(page, 240000508);
+  await say('2 CREW INJURED NEED HELP');
+  await soon(wordsOf(page, 240000508)).toContain('A later call');
+  expect(await wordsOf(page, 240000508)()).not.toContain('cancelled');
+});
+
 test('a new alert comes into sight, and a new officer sees who acknowledged an old one', async () => {
   const beacons = Array.from({ length: 12 }, (_, each) => ({
     identity: `mmsi:${970000510 + each}`,

@@ -341,3 +341,15 @@ test('a zone whose empty settings are null, as mapping programs write them, can 
   await edit('cove');
   expect(await page.getByLabel('Faster than').inputValue()).toBe('');
 });
+
+test('a save that fails after its form has been closed still says so', async () => {
+  await saveZones(desk.cluster, circle('shoal', 28, 20, { name: 'Shoal' }));
+  const page = await openAreas(28);
+  await click(page, 'Edit');
+  await beforeWriteTo(page, /v1\/zones\/shoal/, async () => {
+    await desk.cluster.send('DELETE', '/v1/zones/shoal');
+    await page.getByLabel('Add a rule').waitFor({ state: 'detached' });
+  });
+  for (const name of ['Save', 'Cancel', 'Close']) await click(page, name);
+  await soon(textOf(page, '.corrected .problem')).toContain('changed or deleted');
+});
