@@ -124,6 +124,8 @@ This reader wrote none of these changes.
 | `BrokenWorldsTest`'s split hull | 52ff6ea8 | Stricter: world 1903 must now pass. |
 | `FullCoreFloodTest` | 51db34e3 | The 0.99 is unchanged, and the eight seeds include the old one. |
 | `OutletTest`'s `20 << 20` | a41d3cae | Stricter: the connection must be reset before so many bytes. |
+| `AlertDeskTest`'s renamed caller | 03d9abe0 | Its rule is reversed, toward keeping the alarm. It checks the new answer and still needs the alarm to end, so it is no less strict. |
+| `AlarmLifeTest`'s call with a wrong place | 03d9abe0 | Reversed at 9 km: a lone ship can no longer cancel her own misplaced call, and an officer must close it. That is the fix's cost. Both outcomes are asserted exactly. |
 | `ReleasedDataTest` | 3093cbea | No less strict. No release wrote the field that it leaves out. |
 | `BadDiskTest`'s damaged store | 3093cbea | No less strict. It still waits for all entries first, and scans all three nodes at the end. |
 
