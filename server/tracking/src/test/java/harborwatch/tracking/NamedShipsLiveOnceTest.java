@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
+import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -107,6 +108,24 @@ class NamedShipsLiveOnceTest {
                 assertThat(desk.liveRows()).as("second %d", second).hasSize(20);
             }
         });
+    }
+
+    @KnownBug("far-namesakes-lack-conflict-flag")
+    @Test
+    void andBothAreFlaggedAsTheyAreOnOneShard() {
+        for (int trackers = 1; trackers <= 2; trackers++) {
+            int east = trackers - 1;
+            var desk = new Desk(391_000_000, 232_000_000, trackers, (_, lonE7) -> lonE7 > 240_000_000 ? east : 0);
+            desk.play(0, 60, _ -> {
+                desk.fix("ais", "mmsi:240000100", 0, 0, 0, 0);
+                desk.fix("ais", "mmsi:240000100", 140_000, 0, 0, 0);
+            });
+
+            assertThat(desk.liveRows())
+                    .as("%d trackers", trackers)
+                    .filteredOn(row -> (desk.picture.rows().flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
+                    .hasSize(2);
+        }
     }
 
     /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */

@@ -12,14 +12,17 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
+import harborwatch.history.Point;
 import harborwatch.history.Trail;
 import harborwatch.model.Identity;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,9 +92,36 @@ public record NoteEndpoints(
                 current.isEmpty()
                         ? CompletableFuture.completedFuture(current)
                         : trailIn(request)
-                                .thenCompose(trail -> settled(current, note -> note.isOn(trail)))
+                                .thenCompose(trail -> notesOn(trail, current))
                                 .thenApply(notes -> Lists.transform(notes, note -> note.on(note.track, null))),
                 notes -> Replies.json(request, Map.of("notes", notes)));
+    }
+
+    CompletableFuture<List<Note>> notesOn(Trail trail, List<Note> notes) {
+        return settled(notes, note -> note.isOn(trail)).thenCompose(found -> {
+            Map<String, CompletableFuture<Optional<Trail>>> others = found.stream()
+                    .filter(note -> !note.isPartOf(trail))
+                    .map(Note::track)
+                    .distinct()
+                    .collect(Collectors.toMap(id -> id, id -> trails.apply(TrackRows.parseId(id))));
+            return CompletableFuture.allOf(others.values().toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> found.stream()
+                            .filter(note -> Optional.ofNullable(others.get(note.track))
+                                    .flatMap(CompletableFuture::join)
+                                    .filter(other -> isLiveNamesake(other, trail))
+                                    .isEmpty())
+                            .toList());
+        });
+    }
+
+    /** Far shards do not flag namesakes. A restore leaves old trails live, but those end before the new ones begin. */
+    private static boolean isLiveNamesake(Trail other, Trail trail) {
+        TrackRows last = other.track().last();
+        List<Point> points = trail.track().points();
+        return last.status(0) == Status.LIVE
+                && Objects.equals(identityOf(other), identityOf(trail))
+                && !points.isEmpty()
+                && last.time(0) > points.getFirst().time();
     }
 
     /** Has the notes of a track that was merged or ended go to its heir, if that is shown again. */
