@@ -140,7 +140,8 @@ This reader wrote none of these changes.
 
 ## With the last fixes of distress
 
-Two tests asked for an alarm to end where it now stays.
+Three tests asked for an alarm to end where it now stays.
 
 - `AlertDeskTest.aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt` had the supervisor's identity cancel the ship's own call. That is now [`ambiguous`](bugs/wrong-identify-loses-call-for-good.md), and her own ends it.
 - `AlarmLifeTest.aShipCancelsACallThatWasRepeatedWithAWrongPlace` had her end a call 9 km off. That one [now stays](bugs/namesake-within-12-km-ends-reported-distress.md), and one 3 km off ends.
+- `LastingCorrectionsTest.anIdentifiedShipCallsAndCancelsUnderEitherIdentity` had a ship call under one of her two identities and cancel under the other. The alarm now stays until she cancels under the one that called.

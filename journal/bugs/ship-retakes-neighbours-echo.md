@@ -18,6 +18,6 @@ Both long doubles were traced in replays. No cluster was run.
 | `real-coast` 2200002 | 6; under 6 | 99.73; 99.73 |
 | `tessaly-storm` 2200001 | under 6; under 6 | 99.74; 99.74 |
 
-A thousand `worlds` and twenty `skies` gave the same figures as before. The manual's other seeds were not run again.
+A thousand `worlds` and twenty `skies` gave the same figures as before. The other seeds of the manual were not run again.
 
 [A boat that has long been beside her](unsized-ship-takes-nameless-neighbours-echo.md) is an open bug.

@@ -46,6 +46,12 @@ class LastingCorrectionsTest {
         assertThat(desk.alarms()).containsExactly(desk.picture.rowOf(id));
         call("mmsi:240000" + cancels, 350, 1_000 - offM, true);
         desk.play(70, 72, traffic);
+        if (cancels != calls) {
+            // Only the supervisor says that the two identities are one ship's.
+            assertThat(desk.alarms()).containsExactly(desk.picture.rowOf(id));
+            call("mmsi:240000" + calls, 360, 1_000 - offM, true);
+            desk.play(72, 74, traffic);
+        }
 
         assertThat(desk.alarms()).isEmpty();
         assertThat(desk.everLive).containsExactly(id);
