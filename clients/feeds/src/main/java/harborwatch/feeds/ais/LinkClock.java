@@ -75,12 +75,15 @@ final class LinkClock {
     }
 
     /**
-     * Whether a link's first burst has gained on the present since the last call. No ship is known yet that could tell in
-     * which minute it lies, so only its end can.
+     * Whether a link's first burst has gained on the present since the last call, with no ship in it that can tell in
+     * which minute it lies. Then only its end can.
      */
     boolean isFirstBurstGaining(List<Arrival> burst) {
         long tookMs = burst.size() < MANY ? 0 : burst.getLast().atMs - burst.getFirst().atMs;
         if (!lastFixes.isEmpty() || tookMs <= 0 || tookMs > LONGEST_FIRST_BURST_MS) {
+            return false;
+        }
+        if (burst.stream().anyMatch(each -> sailedTime(heardElsewhere(each.fix.ship()), each.fix) != 0)) {
             return false;
         }
         long[] times = followSeconds(burst, burst.getLast().atMs);

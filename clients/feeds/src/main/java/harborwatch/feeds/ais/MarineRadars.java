@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,7 @@ final class MarineRadars {
     /** Those whose fixes came by this connection or socket. No other outranks a site that was given. */
     private final Set<Talker> ownReceivers = Collections.newSetFromMap(new Recent<>(256));
 
-    /** By link and source, how late the last time of a satellite receiver came. */
+    /** By source, link and host, how late the last time of a satellite receiver came. */
     private final Map<List<String>, Long> delaysMs = new Recent<>(256);
 
     /** The last time in a log that no radar's clock gave, or else its first target's. */
@@ -127,6 +129,10 @@ final class MarineRadars {
             case "RMC" -> onFix(talker, 3, loggedMs);
             case "GGA" -> onFix(talker, 2, loggedMs);
             case "GLL" -> onFix(talker, 1, loggedMs);
+            case "ZDA" -> {
+                noteDelay(talker, loggedMs);
+                yield AisDecoder.OTHER_SENTENCE;
+            }
             case "HDT", "THS", "OSD" -> onHeading(talker);
             default -> AisDecoder.OTHER_SENTENCE;
         };
@@ -149,18 +155,26 @@ final class MarineRadars {
                 takeTime(Units.nearest(nowMs, ofDayMs(), Units.DAY));
             }
         }
-        long receivedMs = loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
-        if (isValid
-                && receivedMs != NO_TIME
-                && ofDayMs() != NO_TIME
-                && !talker.id().equals("RA")) {
-            long delayMs = receivedMs - Units.nearest(receivedMs, ofDayMs(), Units.DAY);
-            delaysMs.put(List.of(talker.link(), talker.source()), Math.max(0, delayMs));
+        if (isValid) {
+            noteDelay(talker, loggedMs);
         }
         Site stated = position(latAt);
         ownReceivers.add(talker);
         platforms.fixes.put(talker, isValid && Decoding.isPlace(stated.lat(), stated.lon()) ? stated : null, nowMs);
         return AisDecoder.OTHER_SENTENCE;
+    }
+
+    private void noteDelay(Talker talker, long loggedMs) {
+        long receivedMs = loggedMs == NO_TIME ? out.arrivalMs() : loggedMs;
+        if (receivedMs != NO_TIME && ofDayMs() != NO_TIME && !talker.id().equals("RA")) {
+            long delayMs = receivedMs - Units.nearest(receivedMs, ofDayMs(), Units.DAY);
+            waysOf(talker).forEach(way -> delaysMs.put(way, Math.max(0, delayMs)));
+        }
+    }
+
+    /** What a device may share with another, the closest first. */
+    private static Stream<List<String>> waysOf(Talker talker) {
+        return Stream.of(List.of(talker.link(), talker.source()), List.of(talker.link()), List.of(talker.host()));
     }
 
     private Skip onHeading(Talker talker) {
@@ -190,7 +204,11 @@ final class MarineRadars {
             takeTime(out.firstMidnightMs("the radar's log has times of day but no dates") + ofDayMs);
         }
         RadarTargets radar = platforms.radarOf(talker, out, nowMs);
-        radar.clock.linkDelayMs = delaysMs.getOrDefault(List.of(talker.link(), talker.source()), 0L);
+        radar.clock.linkDelayMs = waysOf(talker)
+                .map(delaysMs::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(0L);
         long timeMs = NO_TIME;
         if (loggedMs != NO_TIME) {
             timeMs = ofDayMs == NO_TIME ? loggedMs : radar.clock.date(ofDayMs, loggedMs);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -202,25 +203,31 @@ final class RadarTargetsTest {
     @ParameterizedTest
     @ValueSource(ints = {6, 12, 20, 24})
     void aClockThatIsSteadilyALittleSlowIsCorrected(int slowS) throws IOException {
-        Heard heard = afterAMinute(_ -> slowS, false);
+        Heard heard = afterAMinute(_ -> slowS, _ -> "");
 
         assertThat(heard.times()).endsWith(Heard.NOON + 60_000 + 1000L * slowS);
         assertThat(heard.assumptions).singleElement().asString().contains("clock");
     }
 
-    @Test
-    void butNotIfASatelliteReceiverOnItsLinkIsAsLate() throws IOException {
-        assertThat(afterAMinute(_ -> 20, true).times()).endsWith(Heard.NOON + 60_000);
+    @ParameterizedTest
+    @ValueSource(strings = {FIX, "GPZDA,120000,15,03,2024,00,00"})
+    void butNotIfASatelliteReceiverOnItsLinkIsAsLate(String sentence) throws IOException {
+        for (String tag : List.of("", AisSentences.tagBlock("s:GP0001"))) {
+            Heard heard = afterAMinute(_ -> 20, time -> tag + line(sentence.replace("120000", time)));
+
+            assertThat(heard.times()).as(tag).endsWith(Heard.NOON + 60_000);
+        }
     }
 
     @Test
     void norIfItsLinkHasFallenBehind() throws IOException {
-        assertThat(afterAMinute(second -> Math.clamp(second - 18, 0, 20), false).times())
+        assertThat(afterAMinute(second -> Math.clamp(second - 18, 0, 20), _ -> "")
+                        .times())
                 .endsWith(Heard.NOON + 60_000);
     }
 
     /** {@code lagS} gives how long after the second that it states a target comes. */
-    private static Heard afterAMinute(IntUnaryOperator lagS, boolean withFixes) throws IOException {
+    private static Heard afterAMinute(IntUnaryOperator lagS, UnaryOperator<String> beside) throws IOException {
         var heard = new Heard();
         Heard.Port port = heard.new Port();
         for (int second = 0; second <= 60; second += 2) {
@@ -228,7 +235,7 @@ final class RadarTargetsTest {
             port.receive(
                     1,
                     Heard.NOON + 1000L * (second + lagS.applyAsInt(second)),
-                    (withFixes ? line(FIX.replace("120000", time)) : "") + line(target(time, 0)));
+                    beside.apply(time) + line(target(time, 0)));
         }
         return heard;
     }
