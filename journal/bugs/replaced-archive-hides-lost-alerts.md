@@ -5,4 +5,4 @@
 - Found by: an independent test of the operator's tools
 - Test: `OldAlertsTest.whatOnlyAnEarlierArchiveHadIsAGap`
 
-The registry said that "the archive" had them, and not which. Its row now has the URL, and any other archive's is a gap, as is the part that has expired. An archive that is moved whole to another URL gets that gap too, though its alerts are read.
+The registry said that "the archive" had them, and not which. Its row now has the URL, and any other archive's is a gap, as is the part that has expired. That brought [a false gap](moved-archive-names-false-gap.md), which is the lesser harm.

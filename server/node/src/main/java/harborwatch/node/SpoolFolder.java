@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import harborwatch.api.people.Spool;
 import harborwatch.storage.disk.DurableFiles;
@@ -20,13 +21,14 @@ import org.slf4j.LoggerFactory;
 record SpoolFolder(Path folder) implements Spool {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolFolder.class);
     private static final String SUFFIX = ".deed";
+    private static final int CHECKSUM_CHARS = 8;
 
     /** On a failing disk the work goes ahead all the same. */
     @Override
     public void put(String id, String row) {
         try {
             DurableFiles.createFolder(folder);
-            DurableFiles.write(folder.resolve(id + SUFFIX), row.getBytes(UTF_8));
+            DurableFiles.write(folder.resolve(id + SUFFIX), (checksumOf(row) + row).getBytes(UTF_8));
         } catch (IOException e) {
             warn(e);
         }
@@ -59,10 +61,19 @@ record SpoolFolder(Path folder) implements Spool {
 
     private static void readInto(Map<String, String> rows, Path file) {
         try {
-            rows.put(MoreFiles.getNameWithoutExtension(file), new String(DurableFiles.read(file), UTF_8));
+            String text = new String(DurableFiles.read(file), UTF_8);
+            String row = text.substring(Math.min(CHECKSUM_CHARS, text.length()));
+            if (!text.equals(checksumOf(row) + row)) {
+                throw new IOException(file + " is damaged");
+            }
+            rows.put(MoreFiles.getNameWithoutExtension(file), row);
         } catch (IOException e) {
             warn(e);
         }
+    }
+
+    private static String checksumOf(String row) {
+        return Hashing.crc32c().hashString(row, UTF_8).toString();
     }
 
     private static void warn(IOException e) {

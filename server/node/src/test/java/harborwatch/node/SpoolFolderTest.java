@@ -2,7 +2,10 @@ package harborwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,5 +21,16 @@ class SpoolFolderTest {
         assertThat(folder.some(1)).hasSize(1);
         folder.remove("2-b");
         assertThat(folder.some(9)).isEqualTo(Map.of("1-a", "answered"));
+    }
+
+    @Test
+    void aDamagedFileIsPassedOver(@TempDir Path data) throws IOException {
+        var folder = new SpoolFolder(data);
+        List.of("changed", "cut", "sound").forEach(id -> folder.put(id, "asked"));
+        Path changed = data.resolve("changed.deed");
+        Files.writeString(changed, Files.readString(changed).replace("asked", "asker"));
+        Files.writeString(data.resolve("cut.deed"), "0");
+
+        assertThat(folder.some(9)).containsOnlyKeys("sound");
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.api.standards;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.api.people.Spool;
 import harborwatch.model.ByteWriter;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -24,7 +26,7 @@ final class RepeatsOnDisk {
         this.repeats = repeats;
         this.spool = spool;
         spool.some(Integer.MAX_VALUE).forEach((id, row) -> {
-            files.add(Long.valueOf(id));
+            Optional.ofNullable(Longs.tryParse(id)).ifPresent(files::add);
             repeats.merge(ByteBuffer.wrap(Base64.getDecoder().decode(row)));
         });
         repeats.forgetNews();

@@ -10,7 +10,9 @@ import harborwatch.api.FolderArchive;
 import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.alert.Alert;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -65,7 +67,20 @@ class OldAlertsTest {
     }
 
     @Test
-    void soIsWhatAShardMayHaveLostWithItsDisks() {
+    @KnownBug("moved-archive-names-false-gap")
+    void anArchiveThatIsMovedWholeLeavesNoGap() throws IOException {
+        archive.commit(1, List.of(closed));
+        mayDrop();
+
+        var moved =
+                new FolderArchive(Files.move(archive.folder(), archive.folder().resolveSibling("moved")));
+        old = new OldAlerts(registry, Optional.of(moved.archiver()), FakeDisks.ofOneNode(registry));
+
+        assertThat(read().gaps()).isEmpty();
+    }
+
+    @Test
+    void whatAShardMayHaveLostWithItsDisksIsAGap() {
         var lost = new Period(NOW - 5, NOW + 5);
         new Outages(registry).note(List.of(lost));
 
