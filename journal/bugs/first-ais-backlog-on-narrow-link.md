@@ -11,4 +11,4 @@ A stall on a link whose ships were known was dated rightly.
 A burst of NMEA now ends with a pause of 300 ms. A link's first one is held for as long as it gains over 2.5 s a second on the present, for up to 30 s. A beacon, text or selective call ends that within a second.
 [A slower one](first-ais-backlog-that-drains-slowly.md) is still misdated.
 
-Cost: the first reports after a silence of 3 s wait 0.3 s instead of 0.1 s. A first backlog that is nearly 30 s old can be held until its oldest reports are refused as late.
+Cost: the first reports after a silence of 3 s wait 0.3 s instead of 0.1 s.

@@ -31,6 +31,7 @@ final class LinkClock {
     private static final long PROGRESS_EVERY_MS = 10_000;
 
     private static final long LONGEST_FIRST_BURST_MS = 30_000;
+    private static final long LATE_AFTER_MS = 30_000;
     private static final int MANY = 8;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
@@ -87,6 +88,11 @@ final class LinkClock {
             return false;
         }
         long[] times = followSeconds(burst, burst.getLast().atMs);
+        long cameAtAgeMs = burst.getFirst().atMs - times[0];
+        if (cameAtAgeMs <= LATE_AFTER_MS && cameAtAgeMs + tookMs >= LATE_AFTER_MS - SPREAD_MS) {
+            // It may have come in time, and a longer wait would have the cluster refuse it.
+            return false;
+        }
         long beforeMs = firstGainMs;
         firstGainMs = middle(times, times.length - 3) - middle(times, 0) - tookMs;
         return firstGainMs - beforeMs > SPREAD_MS / 2;

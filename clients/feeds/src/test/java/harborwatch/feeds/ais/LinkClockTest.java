@@ -16,7 +16,7 @@ final class LinkClockTest {
     private final List<LinkClock.Arrival> burst = IntStream.rangeClosed(1, 20)
             .mapToObj(second -> new LinkClock.Arrival(
                     new AisClock.Fix(1 + second % 10, second, 39 + 10.0 * second / Units.DEGREE_OF_LATITUDE, 23, 10, 0),
-                    Heard.NOON + 28_000 + 50L * second))
+                    Heard.NOON + 24_000 + 50L * second))
             .toList();
 
     @Test
@@ -25,5 +25,14 @@ final class LinkClockTest {
 
         assertThat(new LinkClock(_ -> null).isFirstBurstGaining(burst)).isTrue();
         assertThat(new LinkClock(_ -> atNoon).isFirstBurstGaining(burst)).isFalse();
+    }
+
+    @Test
+    void norIsItHeldUntilWhatMayHaveComeInTimeIsLate() {
+        List<LinkClock.Arrival> older = burst.stream()
+                .map(each -> new LinkClock.Arrival(each.fix(), each.atMs() + 4_000))
+                .toList();
+
+        assertThat(new LinkClock(_ -> null).isFirstBurstGaining(older)).isFalse();
     }
 }
