@@ -9,3 +9,5 @@ Only [the console](list-saves-unknown-kind-of-identity.md) refused such a slip. 
 reports. What is already stored still holds, and bars no change.
 
 The cost: a program that adds a kind of its own must now quote it. The manual of 0.12.0 named none.
+
+A real node refused `Callsign:SVAB2`, and called a ship whose own sensor reported a quoted kind.
