@@ -64,6 +64,7 @@ final class Case {
     private static final int OWN_CALL = NOTES + 9;
     private static final int UNPLACED_CALL = NOTES + 10;
     private static final int NOTE_ORIGINS = NOTES + 11;
+    private static final int CALLS_FROM_ELSEWHERE = NOTES + 12;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -74,6 +75,7 @@ final class Case {
     final Trace trace;
     final Gist gist = new Gist();
     final Witnesses witnesses = new Witnesses();
+    final CallsFromElsewhere elsewhere = new CallsFromElsewhere();
 
     /** The last version that was published. */
     @Nullable
@@ -327,16 +329,20 @@ final class Case {
         return (identity == null || !trace.isByIdentityAlone || callByLabel != null) ? null : asSignalOf(identity);
     }
 
-    /** The same, if it is a fresh call that any other bearer of that craft's identity may as well have made. */
-    @Nullable
-    Signal asCallOfANamesakeOf(Craft craft) {
-        boolean isAnybodys = isCall()
-                && !alert.isStale
-                && alert.doubt == null
-                && trace.isByIdentityAlone
-                && trace.statedPlace() == null
-                && calledAs == craft.shownIdentity();
-        return (isAnybodys && craft.identity() != null) ? asSignalOf(craft.identity()) : null;
+    /** Its fresh calls that another bearer of that craft's identity may as well have made. */
+    List<Signal> callsOfANamesakeOf(Craft craft, Fleet fleet) {
+        if (!isCall()
+                || alert.isStale
+                || alert.doubt != null
+                || calledAs != craft.shownIdentity()
+                || craft.identity() == null) {
+            return List.of();
+        }
+        if (trace.isByIdentityAlone && trace.statedPlace() == null) {
+            return List.of(asSignalOf(craft.identity()));
+        }
+        // With no other calls, the whole alert goes to such a namesake: see Search.
+        return stands() && trace.isOnlyNear(fleet) ? List.of() : elsewhere.notFrom(craft.sighting());
     }
 
     private Signal asSignalOf(String identity) {
@@ -469,6 +475,9 @@ final class Case {
             out.putSection(CALL_BY_LABEL, body -> body.putBlob(call));
             out.putSection(OWN_CALL, body -> body.putLong(ownSaidMs));
         }
+        if (!elsewhere.isEmpty()) {
+            out.putSection(CALLS_FROM_ELSEWHERE, elsewhere::write);
+        }
         if (hasUnplacedCall) {
             out.putSection(UNPLACED_CALL, body -> body.putByte(1));
         }
@@ -543,6 +552,7 @@ final class Case {
                     QueryCodec.decodeSignal(sections.reader(CALL_BY_LABEL).getBlob());
             found.ownSaidMs = sections.has(OWN_CALL) ? sections.reader(OWN_CALL).getLong() : found.saidMs;
         }
+        found.elsewhere.read(sections.reader(CALLS_FROM_ELSEWHERE));
         found.hasUnplacedCall = sections.has(UNPLACED_CALL);
         return found;
     }

@@ -221,6 +221,7 @@ final class Casualties {
             older.shelvedIn = older.alert.version + 1;
         }
         older.gist.addAll(younger.gist);
+        older.elsewhere.addAll(younger.elsewhere);
         younger.mentions.forEach(older::keepMention);
         older.noteAbsorbed(younger);
         older.trace.absorb(younger.trace, nowMs);

@@ -141,10 +141,9 @@ final class Queries {
         }
     }
 
-    /** A call with no position is also that of a namesake which is found only later. */
+    /** A call with no position, or from elsewhere, is also that of a namesake which is found only later. */
     void offerToNamesakes(Case called, Craft craft, Fleet fleet, long nowMs) {
-        Signal call = called.asCallOfANamesakeOf(craft);
-        if (call != null) {
+        for (Signal call : called.callsOfANamesakeOf(craft, fleet)) {
             var missed = new MissedCall(call, called.source, craft.sighting());
             hear(missed, fleet, nowMs);
             mail.toAll().forEach(letter -> letter.add(missed));
@@ -154,7 +153,17 @@ final class Queries {
     private Ruling hearFrom(Sighting candidate, Signal signal, String source, Fleet fleet, long nowMs) {
         long track = fleet.craft(candidate.track()) == null ? 0 : candidate.track();
         Sighting caller = candidate.place() == null ? signal.sighting() : candidate;
-        return calls.hear(new Calls.Call(signal, caller, track, source, false), fleet, nowMs);
+        Ruling ruling = calls.hear(new Calls.Call(signal, caller, track, source, false), fleet, nowMs);
+        Case on = ruling.on();
+        boolean isPlacedCall = signal.type() == Signal.Type.CALL && signal.identity() != null && signal.place() != null;
+        if (on != null
+                && on.stands()
+                && !on.isStorm()
+                && isPlacedCall
+                && (track == 0 || signal.sighting().match(caller) != Match.SAME)) {
+            on.elsewhere.add(signal);
+        }
+        return ruling;
     }
 
     private Supplier<Finding> act(Act act, Mode mode, Fleet fleet, long nowMs) {

@@ -20,7 +20,6 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -548,16 +547,18 @@ final class DistressSignalsTest {
                 .matches(alert -> alert.isActive() && alert.notes().size() == 1);
     }
 
-    @KnownBug("joined-call-of-unheard-namesake")
-    @Test
-    void soItDoesIfTheNamesakeHasCalledToo() {
+    @ParameterizedTest
+    @CsvSource({"0,8000,0,15000", "0,8000,1,15000", "8000,0,1,15000", "8000,0,0,0", "0,8000,1,0"})
+    void aCasualtyThatIsHeardLateGetsItsCallThoughANamesakeHasCalledToo(
+            double firstM, double secondM, int shard, long laterMs) {
         Ship namesake = coast.ship(0, SHIP, 8_000);
-        sayAt(CALL, SHIP, Coast.north(0), 0);
-        sayAt(CALL, SHIP, namesake.place, 0);
-        Ship casualty = coast.ship(1, SHIP, 0);
-        coast.pass(15_000);
+        sayAt(CALL, SHIP, Coast.north(firstM), 0);
+        sayAt(CALL, SHIP, Coast.north(secondM), 0);
+        Ship casualty = coast.ship(shard, SHIP, 0);
+        coast.pass(laterMs);
 
         sayAt(CANCELLATION, SHIP, namesake.place, 0);
+        coast.pass(1_000);
 
         assertThat(coast.active()).map(Alert::track).containsExactly(casualty.id);
     }
