@@ -27,11 +27,13 @@ final class CallsFromElsewhere {
         others.calls.forEach(this::add);
     }
 
-    /** Those whose places this craft cannot have been at. */
-    List<Signal> notFrom(Sighting craft) {
-        return calls.stream()
-                .filter(one -> one.sighting().match(craft) != Match.SAME)
-                .toList();
+    /** Forgets those from where the case's own craft can have been, as it is first found. */
+    void explainBy(Sighting craft) {
+        calls.removeIf(one -> one.sighting().match(craft) == Match.SAME);
+    }
+
+    List<Signal> all() {
+        return List.copyOf(calls);
     }
 
     boolean isEmpty() {

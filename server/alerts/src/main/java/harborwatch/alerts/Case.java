@@ -342,7 +342,7 @@ final class Case {
             return List.of(asSignalOf(craft.identity()));
         }
         // With no other calls, the whole alert goes to such a namesake: see Search.
-        return stands() && trace.isOnlyNear(fleet) ? List.of() : elsewhere.notFrom(craft.sighting());
+        return stands() && trace.isOnlyNear(fleet) ? List.of() : elsewhere.all();
     }
 
     private Signal asSignalOf(String identity) {

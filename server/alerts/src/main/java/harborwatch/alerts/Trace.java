@@ -94,12 +94,20 @@ final class Trace {
                 && statedPlace() != null
                 && !of.hasUnplacedCall
                 && of.alert.otherPlaces.isEmpty()
-                && !isOnTheSpot(last(fleet), wasOffTheSpot);
+                && wasOffTheSpot
+                && !isOnTheSpot(last(fleet), true);
     }
 
-    /** For one that {@link #isOnlyNear}. */
+    /** For one that {@link #isOnlyNear}. A track that only calls have made may be this very call's. */
     boolean prefers(Sighting craft) {
-        return craft.track() != of.track && isOnTheSpot(craft, namesakes.contains(craft.track()));
+        Place place = craft.place();
+        Place spot = of.alert.place;
+        return craft.track() != of.track
+                && !craft.isCalled()
+                && place != null
+                && spot != null
+                && place.metresTo(spot) < 2 * Sighting.CALL_M
+                && isOnTheSpot(craft, namesakes.contains(craft.track()));
     }
 
     /** What only a craft within a mile of the calls may be. */
@@ -156,6 +164,7 @@ final class Trace {
         }
         if (tracked == null) {
             wasOffTheSpot = !isBorrowed && !isOnTheSpot(craft.sighting(), false);
+            of.elsewhere.explainBy(craft.sighting());
         }
         boolean isNews = tracked == null
                 || tracked.track() != craft.track()

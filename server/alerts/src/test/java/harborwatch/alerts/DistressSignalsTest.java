@@ -564,6 +564,32 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aCallFromAShipsOwnPlaceStaysWithHerWhereverSheStops() {
+        Ship casualty = coast.ship(0, SHIP, 0);
+        Ship namesake = coast.ship(1, SHIP, 30_000);
+        sayAt(CALL, SHIP, casualty.place, 0);
+        coast.pass(3_000);
+
+        casualty.sailsTo(2_500);
+        namesake.sailsTo(500);
+        coast.pass(15_000);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(casualty.id);
+    }
+
+    @Test
+    void aCallWithAnOldPlaceDoesNotLeaveItsShipForTheTrackOfItsOwnRepeat() {
+        Ship casualty = coast.ship(0, SHIP, 5_000);
+        sayAt(CALL, SHIP, Coast.north(0), 0);
+        Ship repeat = coast.ship(0, SHIP, 0);
+        repeat.isOnlyCalled = true;
+        repeat.reports("dsc", DISTRESS);
+        coast.pass(3_000);
+
+        assertThat(casualty.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
     void butNotForOneThatCouldOnlyHaveComeFromThereSince() {
         Ship near = coast.ship(0, SHIP, 8_000);
         Ship far = coast.ship(1, SHIP, -2_200);
