@@ -11,3 +11,5 @@ The endpoint now also reads the sent identity from the row's memo. The tracker's
 A cancellation by a ship that was merged away ends its survivor's alarm.
 
 The first attempt also cancelled every track that sends the given identity, and so ended another ship's alarm. Now only tracks that a call alone has started are cancelled with it.
+
+A cancellation under the identity that did not call is now [`ambiguous`](wrong-identify-loses-call-for-good.md).

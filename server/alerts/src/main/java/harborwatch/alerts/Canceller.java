@@ -183,8 +183,11 @@ final class Canceller {
     /** A shard that could not ask another has raised a call again, and the first alert was closed before the two met. */
     private void standDownIfCopy(Ending close, Case called, Fleet fleet, long nowMs) {
         long track = called.track == 0 ? called.alert.track : called.track;
+        // An alert that never had a track says whose it was by its place.
+        boolean wasHere =
+                close.craft().track() == 0 && close.craft().match(called.trace.last(fleet)) == Sighting.Match.SAME;
         if (called.stands()
-                && (track == 0 || track == close.craft().track())
+                && (track == 0 || track == close.craft().track() || wasHere)
                 && close.hasClosedAllOf(called)
                 && called.trace.fits(close.craft(), fleet)) {
             called.standDown("This call had another alert, which has been closed.", nowMs);

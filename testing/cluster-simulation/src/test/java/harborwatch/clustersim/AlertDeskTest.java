@@ -25,6 +25,7 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.gateway.UnavailableException;
 import harborwatch.stream.message.Message;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -261,10 +262,7 @@ final class AlertDeskTest {
 
     @Test
     void aReportOfDistressThatCannotReachItsTrackRaisesItsAlertMeanwhile() {
-        int edgeE7 = IntStream.iterate(LAT_E7, latE7 -> latE7 + 100)
-                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
-                .findFirst()
-                .orElseThrow();
+        int edgeE7 = veryEdgeOfNextShard();
         long casualty = launch(SHIP, edgeE7 - 400);
         cluster.isLost = message -> message instanceof Message.Delivery;
 
@@ -278,6 +276,41 @@ final class AlertDeskTest {
                 .filteredOn(Alert::isActive)
                 .map(Alert::track)
                 .containsExactly(casualty);
+    }
+
+    @Test
+    void ifThatIsClosedTheReportRaisesNoOtherOnceItArrives() {
+        int edgeE7 = veryEdgeOfNextShard();
+        launch(SHIP, edgeE7 - 400);
+        cluster.isLost = message -> message instanceof Message.Delivery;
+        signalFrom(edgeE7 + 400);
+        cluster.scheduler.runFor(3_000);
+        Alert seen = alerts.newest.values().iterator().next();
+        outcomeOf(new Act(Action.CLOSE, seen.id(), seen.version(), "north", null));
+
+        cluster.isLost = _ -> false;
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(alerts.newest.values()).noneMatch(Alert::isActive);
+    }
+
+    @Test
+    @KnownBug("stalled-nameless-call-sounds-twice")
+    void aNamelessOneOnANamedShipEndsWithOneAlert() {
+        int edgeE7 = veryEdgeOfNextShard();
+        launch(SHIP, edgeE7 - 100);
+        cluster.isLost = message -> message instanceof Message.Delivery;
+        var sighting = new Observations();
+        int row = sighting.add("drone", ++lastSeq, cluster.scheduler.nowMs(), edgeE7 + 100, 0);
+        sighting.errM[row] = 10;
+        sighting.condition[row] = Condition.with(Condition.NONE, Emergency.DISTRESS);
+        cluster.sensors.send(sighting);
+        cluster.scheduler.runFor(4_000);
+
+        cluster.isLost = _ -> false;
+        cluster.scheduler.runFor(10_000);
+
+        assertThat(alerts.newest.values()).filteredOn(Alert::isActive).hasSizeLessThan(2);
     }
 
     @Test
@@ -461,6 +494,13 @@ final class AlertDeskTest {
 
     private int edgeOfNextShard() {
         return IntStream.iterate(LAT_E7, latE7 -> latE7 + 500_000)
+                .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int veryEdgeOfNextShard() {
+        return IntStream.iterate(LAT_E7, latE7 -> latE7 + 100)
                 .filter(latE7 -> shardAt(latE7) != shardAt(LAT_E7))
                 .findFirst()
                 .orElseThrow();
