@@ -18,6 +18,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [backup-forgets-cancellation-after-rewind](backup-forgets-cancellation-after-rewind.md) | After a start from old disks, the next backup erased cancellations, acknowledgements, deletions and last known positions | fixed |
 | [backup-forgets-deeds](backup-forgets-deeds.md) | Each backup deleted the deeds that the cluster had dropped, though it had the last copy | fixed |
 | [backup-forgets-notes-and-zones-after-rewind](backup-forgets-notes-and-zones-after-rewind.md) | After a cluster went back to old disks, the next backup erased the last copy of zones, notes and closes | fixed |
+| [backup-forgets-shelving](backup-forgets-shelving.md) | After a start from old disks, the next backup erased a shelving, or the end of one | fixed |
 | [backup-hides-damage-to-last-copy](backup-hides-damage-to-last-copy.md) | `backup` silently deleted its damaged last copy of what a cluster had lost | fixed |
 | [backup-ignores-zone-put-again-before-finalize](backup-ignores-zone-put-again-before-finalize.md) | Before `finalize`, a zone that is put again after a start from old disks is restored in its superseded form | fixed |
 | [backup-ignores-zone-put-again](backup-ignores-zone-put-again.md) | After a start from old disks, a zone that is put again is still restored in its superseded form | fixed |
@@ -30,6 +31,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
 | [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | fixed |
 | [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
+| [cut-off-change-undoes-later-one](cut-off-change-undoes-later-one.md) | A change that waited in a node that was cut off undid a later, confirmed one | fixed |
 | [damaged-audit-object-reads-as-true](damaged-audit-object-reads-as-true.md) | A damaged or missing object of the audit log was read as true | fixed |
 | [damaged-newer-disk-deleted](damaged-newer-disk-deleted.md) | A newer disk that came back damaged, after the others had gone back in time, had its files deleted | fixed |
 | [deeds-dropped-beside-slow-archive](deeds-dropped-beside-slow-archive.md) | The audit log could drop deeds while a slow archive was taking them | fixed |
@@ -65,6 +67,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
 | [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | fixed |
 | [once-fast-clock-splices-histories](once-fast-clock-splices-histories.md) | If clocks had ever been fast at a boot, a returning disk was joined unseen to another history, and saved observations vanished | fixed |
+| [overflow-deleted-after-rewind](overflow-deleted-after-rewind.md) | After the controller went back to old disks, a returning node deleted the last copies of old deeds and alerts | fixed |
 | [own-deeds-pushed-out-without-archive](own-deeds-pushed-out-without-archive.md) | With no working archive, a user can push their own older deeds out of the audit log | fixed |
 | [paused-change-undoes-later-one](paused-change-undoes-later-one.md) | A change that lay in a paused node undid a later, confirmed one | fixed |
 | [read-only-restore-cannot-resume](read-only-restore-cannot-resume.md) | An interrupted restore from a folder that it could not write to had to begin anew if a backup had run since | fixed |
@@ -78,17 +81,18 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [restore-deletes-anothers-pin](restore-deletes-anothers-pin.md) | A restore that carried on could delete what another restore from the same backup still needed | fixed |
 | [restore-drops-audit-holds-last-known](restore-drops-audit-holds-last-known.md) | A backup left out the audit log, the holds and the last known positions | fixed |
 | [restore-drops-twin-segments](restore-drops-twin-segments.md) | A restore left out observations on a quiet coast, and exited with 0 | fixed |
+| [restore-reopens-closed-call](restore-reopens-closed-call.md) | A restore brought a closed MAYDAY back as active, if its shard had dropped it between two backups | fixed |
 | [returning-disk-is-truncated](returning-disk-is-truncated.md) | A disk that returns after a vouch is cut back if it has no checkpoint in the lost stretch | fixed |
 | [returning-disk-overwritten-by-copy](returning-disk-overwritten-by-copy.md) | A disk that returns after a vouch is overwritten once the others' logs have been cut | fixed |
 | [returning-node-outranks-rewound-cluster](returning-node-outranks-rewound-cluster.md) | After all disks of a log go back in time, a node that had joined it meanwhile throws out what has been saved since | fixed |
 | [returning-replica-not-set-aside](returning-replica-not-set-aside.md) | After a vouch, a disk that comes back loses the observations that only it holds | fixed |
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
+| [revived-rows-before-finalize](revived-rows-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, a backup takes in a deleted zone or note that old disks have brought back | **open** |
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
 | [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
 | [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | fixed |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
-| [saved-never-published-in-overload](saved-never-published-in-overload.md) | In a deep overload, saved reports may never be published | **open** |
 | [saved-report-refused-after-clock-leap](saved-report-refused-after-clock-leap.md) | A report that was saved could be refused as late, if its worker changed while most clocks leapt ahead | fixed |
 | [saved-row-reported-late-by-wrong-clock](saved-row-reported-late-by-wrong-clock.md) | The Java sender reports a saved row as late if its machine's clock is off | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
@@ -99,6 +103,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
+| [two-boots-can-share-an-era](two-boots-can-share-an-era.md) | Until an upgrade from 0.12.0 is finalized, two boots from the same old disks have their histories joined once in ten thousand | **open** |
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
 | [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
@@ -121,6 +126,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
 | [alarm-follows-close-lifeboat-under-way](alarm-follows-close-lifeboat-under-way.md) | If radar first sees a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm can end up away from her | **open** |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
+| [alarm-leaves-its-ship-for-a-better-fit](alarm-leaves-its-ship-for-a-better-fit.md) | An alarm left its own ship once she had sailed on and stopped, or for the track of her own repeated call | fixed |
 | [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md) | When a casualty sank, her alarm could pass to a lifeboat that radar first saw beside her, and sail away with it | fixed |
 | [alarm-stays-behind-when-companion-goes](alarm-stays-behind-when-companion-goes.md) | A silent casualty under way sailed on without her alarm once the echo of a boat beside her ceased | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
@@ -134,6 +140,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-misses-later-namesake](call-misses-later-namesake.md) | A call with no position reaches only the first of two namesakes to appear | fixed |
 | [call-stays-on-calm-namesake](call-stays-on-calm-namesake.md) | A call from a silent shard's ship stayed on a calm namesake some miles off, and a nameless one kept two alerts | fixed |
+| [call-stays-on-near-namesake](call-stays-on-near-namesake.md) | A call stayed on a namesake 8 km off though its casualty was then heard on the spot, and the namesake could cancel it | fixed |
 | [call-swallowed-after-clock-is-put-back](call-swallowed-after-clock-is-put-back.md) | After a fast clock is put back, its old cancellation hides or ends its new call | fixed |
 | [call-without-any-position](call-without-any-position.md) | A distress call that had no position was only logged, if its feed had never heard where the craft was | fixed |
 | [call-without-line-end-held](call-without-line-end-held.md) | On TCP, a distress sentence with no line end waits for the next sentence | fixed |
@@ -201,6 +208,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
 | [identify-still-ends-other-call](identify-still-ends-other-call.md) | Under a wrong `identify`, a craft could cancel a nameless boat's alarm, or end another's by repeating its own cancellation | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
+| [joined-call-of-unheard-namesake](joined-call-of-unheard-namesake.md) | If a casualty with no track and a namesake within 12 km both called, they shared one alert, which the namesake could cancel | fixed |
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
 | [late-beacon-raises-nothing](late-beacon-raises-nothing.md) | A beacon that reached a feed 16 minutes late raised nothing | fixed |
 | [late-call-ties-casualty-to-far-namesake](late-call-ties-casualty-to-far-namesake.md) | After one late call, a casualty's fresh call goes to a far namesake, which can then cancel it | fixed |
@@ -233,6 +241,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [namesake-cancels-called-casualty](namesake-cancels-called-casualty.md) | A far namesake's cancellation ends the alarm of a casualty that is known only by its call | fixed |
 | [namesake-cancels-seldom-heard-casualty](namesake-cancels-seldom-heard-casualty.md) | A far namesake's cancellation ends a real alarm if either ship has sent only one fix | fixed |
 | [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
+| [namesake-within-12-km-ends-reported-distress](namesake-within-12-km-ends-reported-distress.md) | A namesake within 12 km ended the alarm of a casualty that had a track of its own | fixed |
 | [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | unavoidable |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
@@ -264,6 +273,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [rejected-distress-still-starves](rejected-distress-still-starves.md) | Distress that has twice shared a rejected post never reaches a webhook while other alerts keep being rejected | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
+| [repeat-with-old-place-outlasts-cancellation](repeat-with-old-place-outlasts-cancellation.md) | If a ship's call with a sharp but wrong position comes both as a call and as a report, her cancellation ends only one of its two alerts | unavoidable |
 | [repeated-note-dropped](repeated-note-dropped.md) | An officer's note gets 200 and is dropped if that officer has used its words before | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
 | [rescue-boat-takes-alarm](rescue-boat-takes-alarm.md) | A boat that stood by a casualty at rest, and went to the wreck as she sank, took the alarm away | fixed |
@@ -277,6 +287,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [safety-text-misjudged-since-fix](safety-text-misjudged-since-fix.md) | The first new rules for safety texts dropped some calls, and took some cancellations and drills for calls | fixed |
 | [safety-texts-misjudged](safety-texts-misjudged.md) | A plea with no words raises nothing | fixed |
 | [saved-distress-never-shown](saved-distress-never-shown.md) | A saved distress report raises no alarm if it is late, or comes from a second receiver | fixed |
+| [saved-distress-waits-for-dead-neighbour](saved-distress-waits-for-dead-neighbour.md) | A saved report of distress at a shard's edge raised no alert while the neighbour was down | fixed |
 | [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
 | [second-close-not-told-to-other-shards](second-close-not-told-to-other-shards.md) | If two closed calls of one craft have the same time, a repeat of the second can raise it again | fixed |
 | [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
@@ -298,6 +309,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
+| [stalled-nameless-call-sounds-twice](stalled-nameless-call-sounds-twice.md) | A nameless report of distress on a named ship has two alerts, if her shard had just gone down | **open** |
 | [tak-alarm-cancelled-by-node-restart](tak-alarm-cancelled-by-node-restart.md) | Stopping a node made `cot` cancel the 911 alert of a casualty that was out of its box | fixed |
 | [tak-misses-cancellation](tak-misses-cancellation.md) | If distress ends while `cot` reconnects to TAK, the 911 alert is never cancelled | fixed |
 | [takeover-puts-call-on-wrong-ship](takeover-puts-call-on-wrong-ship.md) | While a shard changes its worker, a call goes only to a namesake on another | fixed |
@@ -314,6 +326,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [webhook-distress-waits-behind-storm](webhook-distress-waits-behind-storm.md) | A webhook got new distress only after a whole backlog of cautions | fixed |
 | [webhook-only-from-first-node](webhook-only-from-first-node.md) | If only the first node cannot reach a webhook, nothing reaches it | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
+| [wrong-identify-loses-call-for-good](wrong-identify-loses-call-for-good.md) | A wrong `identify` lost a call by one cancellation, one close or a late arrival, even after it was taken back | fixed |
 | [zone-emergencies-hide-distress](zone-emergencies-hide-distress.md) | A zone's emergencies hide a real distress call | fixed |
 
 ## Tokens, keys and greedy clients
@@ -338,6 +351,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [export-missing-from-audit](export-missing-from-audit.md) | An export is missing from the audit log, or shown as refused, after a like request | fixed |
 | [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
+| [full-audit-room-refuses-acknowledgement](full-audit-room-refuses-acknowledgement.md) | An officer whose deeds had filled their room in the audit log could not acknowledge an alarm or sign in | fixed |
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
 | [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | fixed |
@@ -403,6 +417,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
 | [controller-stalls-on-slow-links](controller-stalls-on-slow-links.md) | On slow links, one restart left the controller stalled | fixed |
 | [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
+| [damaged-name-repeats-stop-node](damaged-name-repeats-stop-node.md) | One flipped bit in `name-repeats/` kept a node from starting | fixed |
 | [damaged-store-blocks-shard-after-power-cut](damaged-store-blocks-shard-after-power-cut.md) | After a power cut, one wrong bit in one store stopped a shard on all three nodes | fixed |
 | [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A takeover of large workers can run the next node out of memory | fixed |
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
@@ -512,6 +527,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [far-namesake-stays-unconfirmed](far-namesake-stays-unconfirmed.md) | Two ships with one MMSI that reported at the same moments kept going unconfirmed, if they were on different shards | fixed |
+| [far-namesakes-lack-conflict-flag](far-namesakes-lack-conflict-flag.md) | Namesakes that are far apart on two shards lack `identity_conflict` | **open** |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship was shown twice if its fixes came only by a late relay when a radar first saw it | fixed |
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
@@ -563,6 +579,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
 | [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | fixed |
 | [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | **open** |
+| [ship-retakes-neighbours-echo](ship-retakes-neighbours-echo.md) | A ship that states no size took a nameless neighbour's echo while her own was just getting a track, and was live twice for over 10 s | fixed |
 | [ship-takes-named-neighbours-echo](ship-takes-named-neighbours-echo.md) | A ship that states no size could keep a named neighbour's echo for its own | fixed |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
@@ -583,8 +600,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [two-quick-looks-prove-a-flight](two-quick-looks-prove-a-flight.md) | Two quick looks at each of two objects can prove a flight between them | fixed |
 | [undo-loses-identity](undo-loses-identity.md) | A track that a supervisor had identified and then ended or merged came back from an undo without that identity | fixed |
 | [unfed-flight-stays-live](unfed-flight-stays-live.md) | A nameless aircraft under slow radars can be live twice for over 10 s | fixed |
+| [unsized-ship-takes-nameless-neighbours-echo](unsized-ship-takes-nameless-neighbours-echo.md) | A ship that states no size can take a nameless boat in line with her for her echo, which hides the boat | **open** |
 | [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | In a deep overload, an object is now and then live twice for over 10 s | **open** |
-| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restarted in a storm, a track that lived on stray plots could double its ship | **open** |
+| [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restarted in a storm, a track that lived on stray plots could double its ship | fixed |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
 
@@ -619,12 +637,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
-| [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past can wait with neither an answer nor a refusal | **open** |
-| [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, a report of unknown outcome whose sender names no deadline can stay in doubt for over 3 s | **open** |
+| [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
+| [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
-| [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site was lost, its successors refused reports that could have waited | **open** |
+| [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
-| [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, an overload delays accepted reports by 4 s | **open** |
+| [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, or at the national load, a new cluster delays accepted reports by over 3 s in its first seconds | **open** |
 | [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
@@ -655,30 +673,34 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
 | [false-fixes-raise-alarm-in-mixed-cluster](false-fixes-raise-alarm-in-mixed-cluster.md) | Beside a node of 0.12.0, a few false fixes raised a zone's alarm | fixed |
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
-| [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | If none of a shard's living replicas can get a confirmed list, redrawn zone or rule about pairs or silence for two minutes, it judges without it | **open** |
+| [interface-saves-unknown-kind-of-identity](interface-saves-unknown-kind-of-identity.md) | A program can save `Callsign:SVAB2` in a watch list or an exception, though no feed reports it | fixed |
+| [late-list-misses-ended-ship](late-list-misses-ended-ship.md) | A listed ship that comes and goes while its shard cannot get the list raises no alert | fixed |
+| [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | If none of a shard's living replicas can get a redrawn zone or a rule about pairs or silence for two minutes, it judges without it | **open** |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
-| [many-ended-ways-wait-in-memory](many-ended-ways-wait-in-memory.md) | If thousands of tracks end in one step while they wait for the rules, and the worker fails in the next few, some raise no alert | **open** |
+| [many-ended-ways-wait-in-memory](many-ended-ways-wait-in-memory.md) | If thousands of tracks end in one step while they wait for the rules, and the worker fails in the next few, some raise no alert | fixed |
 | [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
 | [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | fixed |
 | [passage-before-a-zone-was-redrawn-raises](passage-before-a-zone-was-redrawn-raises.md) | A ship that passed a place between two reports is called by a zone that was enlarged over it after it had left | fixed |
 | [passage-before-schedule-raises](passage-before-schedule-raises.md) | A ship that passed a zone before its schedule began is called for entering it | fixed |
 | [passing-boat-called-loitering](passing-boat-called-loitering.md) | A boat that passes under a noisy radar, or alters course, is called for loitering | fixed |
 | [redraw-loses-crossing-under-way](redraw-loses-crossing-under-way.md) | Any redrawing of a zone lost the `cross` or `exit` of a ship that was just over its edge | fixed |
-| [redrawn-zone-after-takeover](redrawn-zone-after-takeover.md) | After a change of worker, a zone that was just enlarged or put can call a ship that passed there shortly before | **open** |
+| [redrawn-zone-after-takeover](redrawn-zone-after-takeover.md) | After a change of worker, a zone that was just enlarged can call a ship that passed there shortly before | fixed |
 | [slow-drag-alarm-goes-inactive](slow-drag-alarm-goes-inactive.md) | The alarm for a slowly dragging ship goes inactive while she drags on | fixed |
 | [slow-drag-ends-and-repeats](slow-drag-ends-and-repeats.md) | The alarm of a ship that drags at under a knot ends after a minute, and is raised again and again | fixed |
 | [slow-node-keeps-workers-without-zones](slow-node-keeps-workers-without-zones.md) | A node that cannot get a confirmed zone keeps its workers, which judge without it after two minutes | fixed |
 | [spoof-ends-without-agreement](spoof-ends-without-agreement.md) | A `spoof` alert can end though its transponder has not agreed with its echo again | fixed |
 | [swinging-ship-drags-without-alarm](swinging-ship-drags-without-alarm.md) | A ship that swings at anchor and then drags raises no alarm | fixed |
+| [takeover-forgets-whose-tracks-ended](takeover-forgets-whose-tracks-ended.md) | After a change of worker, false fixes of a ship whose true track has just ended raise an alarm | fixed |
 | [takeover-loses-way-of-ended-track](takeover-loses-way-of-ended-track.md) | If a track ends while its updates wait for the rules, and its shard then changes worker, they raise no alert | fixed |
 | [track-that-ends-unconfirmed-is-not-judged](track-that-ends-unconfirmed-is-not-judged.md) | What a track does in its last unconfirmed seconds raises no alert | fixed |
-| [trimmed-zone-forgets-earlier-passage](trimmed-zone-forgets-earlier-passage.md) | A ship that passed through a zone between two reports raises nothing if that part is trimmed away before the second | **open** |
+| [trimmed-zone-forgets-earlier-passage](trimmed-zone-forgets-earlier-passage.md) | A ship that passed through a zone between two reports raises nothing if that part is trimmed away before the second | fixed |
 | [turn-between-reports-is-not-foreseen](turn-between-reports-is-not-foreseen.md) | `collision` cannot foresee a turn that a ship begins after its last report | unavoidable |
 | [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship in a steady turn | fixed |
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
 | [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
 | [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
+| [zone-changes-as-its-worker-does](zone-changes-as-its-worker-does.md) | A zone that is put or redrawn just as a shard changes its worker can call a ship that passed there shortly before, or miss one in a part that it lost | **open** |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
 | [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | fixed |
 
@@ -727,28 +749,34 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [held-track-is-not-found](held-track-is-not-found.md) | Past retention, a held track gives 404, and search can miss its ship | fixed |
 | [holds-go-by-level-at-start](holds-go-by-level-at-start.md) | Until a restart, holds and the list of sensors went by the level that the cluster had when the node started | fixed |
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
+| [hung-archive-alert-is-late](hung-archive-alert-is-late.md) | An archive that hung raised its alert only after minutes | fixed |
 | [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
+| [incident-forgets-first-acknowledgement](incident-forgets-first-acknowledgement.md) | An incident lost an officer's acknowledgement once the alert had sounded again | fixed |
 | [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | fixed |
 | [incident-lacks-late-positions](incident-lacks-late-positions.md) | An incident lacked the satellite positions that arrived after its period | fixed |
 | [incident-lacks-mayday-that-drifted-away](incident-lacks-mayday-that-drifted-away.md) | An incident lost a call once its caller had given a position outside the area | fixed |
-| [incident-lacks-old-removed-note](incident-lacks-old-removed-note.md) | An incident lacks a note that was written over a day before its period and has been removed since | **open** |
+| [incident-lacks-old-removed-note](incident-lacks-old-removed-note.md) | An incident lacked a note that was written over a day before its period and had been removed since | fixed |
 | [incident-lacks-removed-note](incident-lacks-removed-note.md) | An incident lacked a note that was removed later, if its ship had it from an earlier track or for over 12 hours | fixed |
 | [incident-lists-a-note-twice](incident-lists-a-note-twice.md) | An incident listed a note twice after merges | fixed |
 | [incident-omits-correction-after-kill](incident-omits-correction-after-kill.md) | A confirmed correction was missing from an incident, with no gap, if its node was killed just after the answer | fixed |
 | [incident-refused-by-far-alerts](incident-refused-by-far-alerts.md) | No incident could be exported for a time at which 50,000 alerts were open anywhere | fixed |
 | [kill-breaks-audit-for-the-day](kill-breaks-audit-for-the-day.md) | A node that was killed while it archived deeds left that day's audit log unreadable | fixed |
-| [large-listing-ends-early](large-listing-ends-early.md) | On a very busy machine, a listing of 256 MiB of zones can break off | **open** |
+| [large-listing-ends-early](large-listing-ends-early.md) | A long listing of zones, or an incident's bundle, broke off when its node paused | fixed |
 | [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
 | [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
 | [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | fixed |
+| [loss-without-vouch-names-no-gap](loss-without-vouch-names-no-gap.md) | If every copy of a log is wiped or put back, with no vouch and no archive, reads name no gap for what was lost | **open** |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
+| [moved-archive-names-false-gap](moved-archive-names-false-gap.md) | After an archive is moved whole to another URL, reads of old alerts name a gap though nothing is missing | **open** |
 | [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | fixed |
 | [names-stale-on-slow-node](names-stale-on-slow-node.md) | A node that takes over 2.5 s to fetch a change, or has `serve_in_minority`, can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
-| [note-repeated-after-merge](note-repeated-after-merge.md) | A note that is resent over a minute later is kept twice if its alert has been merged | **open** |
+| [note-repeated-after-merge](note-repeated-after-merge.md) | A note that was resent over a minute later was kept twice if its alert had been merged | fixed |
+| [note-shown-on-far-namesake](note-shown-on-far-namesake.md) | A note on a ship is also shown on a live namesake that another shard has | fixed |
+| [old-disks-hide-lost-alerts-and-deeds](old-disks-hide-lost-alerts-and-deeds.md) | After a vouch for old disks, reads claimed to be whole for the lost stretch | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
 | [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
@@ -774,11 +802,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
 | [player-omits-passing-ship](player-omits-passing-ship.md) | An incident's player does not draw a ship that passes between two reports | fixed |
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
+| [replaced-archive-hides-lost-alerts](replaced-archive-hides-lost-alerts.md) | Once a lost archive was replaced, the closed alerts that only it had were missing with no gap | fixed |
+| [restore-after-rewind-omits-ships](restore-after-rewind-omits-ships.md) | A backup that spanned a return to old disks played the minutes after it wrongly, and named no gap | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
 | [restored-alerts-name-no-gap](restored-alerts-name-no-gap.md) | After a restore, lists of alerts and incidents named no gap for the alerts that were lost | fixed |
 | [restored-archive-claims-whole](restored-archive-claims-whole.md) | A restored cluster with an archive claimed to be whole for minutes that had expired before its backup | fixed |
 | [restored-audit-claims-whole](restored-audit-claims-whole.md) | A restored audit log did not say that it lacked deeds | fixed |
 | [restored-cluster-claims-time-after-backup](restored-cluster-claims-time-after-backup.md) | A restored cluster answered for the time between its backup and the restore as for an empty sea | fixed |
+| [restored-incident-lacks-open-mayday](restored-incident-lacks-open-mayday.md) | After a restore, an incident lacked a MAYDAY that was open at the backup, and named no gap | fixed |
 | [restored-oldest-claims-unkept-time](restored-oldest-claims-unkept-time.md) | After an upgrade from 0.4.0 and a restore, `oldest` claimed up to 35 s that lacked observations | fixed |
 | [restored-playback-dates-entries-early](restored-playback-dates-entries-early.md) | After a restore, playback shows a craft in an area during a stall, before any screen did | fixed |
 | [restored-playback-shows-ghosts](restored-playback-shows-ghosts.md) | Playback of a restored cluster showed the backup's ships as live for ten minutes after it | fixed |
@@ -802,6 +833,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
 | [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | unavoidable |
 | [unmounted-archive-reads-as-empty](unmounted-archive-reads-as-empty.md) | A node that started without its archive's mount answered that the past was empty | fixed |
+| [upgrade-from-0-9-changes-last-trails](upgrade-from-0-9-changes-last-trails.md) | After an upgrade from 0.9.0, a trail of the last minutes before it can gain or swap a few points | **open** |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
 
@@ -818,6 +850,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [console-export-denies-gap](console-export-denies-gap.md) | After a restore, the console's export said that all observations were kept | fixed |
 | [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
 | [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opened in playback with no name | fixed |
+| [double-click-frees-sector](double-click-frees-sector.md) | A double click on Take or Relieve left the sector with nobody | fixed |
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
@@ -827,16 +860,23 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [import-ignores-settings-in-capitals](import-ignores-settings-in-capitals.md) | An import ignores `RULES` and other settings in capitals | fixed |
 | [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
 | [large-import-makes-equal-ids](large-import-makes-equal-ids.md) | Importing some thousand zones without ids gave two of them one id, and blamed the file | fixed |
+| [late-failure-of-a-save-unseen](late-failure-of-a-save-unseen.md) | A save under Areas that failed after its form was closed said nothing | fixed |
 | [list-saves-unknown-kind-of-identity](list-saves-unknown-kind-of-identity.md) | A watch list saves `Callsign:SVAB2`, which no feed reports | fixed |
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
+| [null-rules-stop-areas](null-rules-stop-areas.md) | Editing a zone whose `rules` were null stopped the console's whole Areas panel | fixed |
 | [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
+| [panel-live-while-picture-frozen](panel-live-while-picture-frozen.md) | The selected ship's panel said Live under the warning of a frozen picture | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
+| [replaced-text-shown-as-cancelled](replaced-text-shown-as-cancelled.md) | The console marked a ship's text of a fire as cancelled when she sent a further one | fixed |
 | [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
 | [second-distress-out-of-sight](second-distress-out-of-sight.md) | A second distress stayed out of sight while the pointer rested on a scrolled list | fixed |
+| [sector-stays-after-sign-out-with-token](sector-stays-after-sign-out-with-token.md) | An officer who signed out with an issued token kept their sector, and its alarms were silent for 60 s | fixed |
+| [slow-save-closes-another-form](slow-save-closes-another-form.md) | A slow save of one alert's note closed another alert's log, and what was typed there was lost | fixed |
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
+| [typed-radius-loses-its-point](typed-radius-loses-its-point.md) | A zone's radius that was typed as 185.2 was saved as 2185 | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
 
 ## Clients and feeds
@@ -845,10 +885,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | --- | --- | --- |
 | [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl` | unavoidable |
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
+| [ais-backlog-held-until-late](ais-backlog-held-until-late.md) | After a reconnection, an AIS backlog under 30 s old was held until its first reports were late | fixed |
 | [ambiguous-height-read-as-decimal](ambiguous-height-read-as-decimal.md) | A height of "12,500" is read as 12.5 beside a position in whole degrees | fixed |
 | [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
 | [asterix-hides-missing-shard](asterix-hides-missing-shard.md) | `asterix` gave no sign that a shard's tracks were missing | fixed |
+| [asterix-radar-borrows-wrong-site](asterix-radar-borrows-wrong-site.md) | An ASTERIX radar that sent no site took that of a quiet radar with its SAC and SIC | fixed |
 | [asterix-system-track-course-turned](asterix-system-track-course-turned.md) | A CAT062 track in x and y gets a course that is some degrees off | fixed |
 | [asterix-test-target-becomes-aircraft](asterix-test-target-becomes-aircraft.md) | A system track of a test target or a field monitor is shown as an aircraft | fixed |
 | [backlog-dated-as-new-after-reconnect](backlog-dated-as-new-after-reconnect.md) | A backlog that took seconds to drain was dated as new: AIS on a new connection, and Remote ID always | fixed |
@@ -871,6 +913,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [drone-sent-to-plotters-as-boat](drone-sent-to-plotters-as-boat.md) | `nmea` sends a drone that states no `kind` as a craft on the water | fixed |
 | [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
+| [failing-webhook-raises-no-alert](failing-webhook-raises-no-alert.md) | Nobody was told when a webhook kept failing | fixed |
 | [fast-clock-moves-plotters-ships](fast-clock-moves-plotters-ships.md) | `nmea` on a machine with a fast clock threw coasting ships kilometres ahead | fixed |
 | [fast-feed-gives-up-early](fast-feed-gives-up-early.md) | A feed on a fast clock stops retrying `overload` too early | fixed |
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
@@ -878,6 +921,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
 | [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
 | [feed-takes-cut-off-nodes-clock](feed-takes-cut-off-nodes-clock.md) | A feed takes the fast clock of a cut-off node, and its timely reports are refused | fixed |
+| [first-ais-backlog-on-narrow-link](first-ais-backlog-on-narrow-link.md) | An untimed AIS backlog that took over a second to arrive at a new feed was dated up to minutes late | fixed |
+| [first-ais-backlog-that-drains-slowly](first-ais-backlog-that-drains-slowly.md) | An untimed AIS backlog at the start of a link can be dated whole minutes late, if it drains slowly or cannot be held to its end | **open** |
+| [first-datagrams-beside-changing-ports](first-datagrams-beside-changing-ports.md) | The first three datagrams of a UDP sender's backlog are dated as new, if another sender on its host keeps changing its port | **open** |
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
 | [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
@@ -886,9 +932,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [late-feed-queue-has-no-bound](late-feed-queue-has-no-bound.md) | In an outage, the queue of `feed --late` grows without bound | fixed |
 | [late-position-with-edited-tag-dated-now](late-position-with-edited-tag-dated-now.md) | A position of hours ago is dated now if its tag block has a stale checksum | fixed |
 | [late-positions-wait-for-dead-shard](late-positions-wait-for-dead-shard.md) | While one shard is down, `feed --late` holds up all plain positions, and stores some again at each try | fixed |
+| [late-radar-link-with-tagged-receiver](late-radar-link-with-tagged-receiver.md) | A right radar clock on a late link was corrected, though a tagged satellite receiver there was as late | fixed |
 | [late-row-in-repeated-hour](late-row-in-repeated-hour.md) | `feed --late --zone` dates some rows an hour late when the clocks go back | fixed |
-| [late-voyage-after-all-restart](late-voyage-after-all-restart.md) | After all nodes have restarted at once, a late message from before can replace a destination until the ship next repeats it | **open** |
+| [late-voyage-after-all-restart](late-voyage-after-all-restart.md) | After all nodes had restarted at once, a late message from before could replace a destination until the ship next repeated it | fixed |
 | [late-voyage-at-another-node](late-voyage-at-another-node.md) | A late message that reaches another node than the live feed's can replace a destination until the ship next repeats it | fixed |
+| [late-voyage-message-mishandled](late-voyage-message-mishandled.md) | A late voyage message lost its IMO number, or replaced a destination that had been repeated since | fixed |
 | [late-voyage-replaces-new](late-voyage-replaces-new.md) | A late message puts a ship's old destination, draught and ETA on its live track | fixed |
 | [late-voyage-replaces-repeated-one](late-voyage-replaces-repeated-one.md) | A late message replaced a destination that the ship had repeated since, for up to 30 minutes | fixed |
 | [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
@@ -899,6 +947,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [mavlink-joined-in-mid-frame-waits](mavlink-joined-in-mid-frame-waits.md) | A MAVLink connection that began in mid-frame gave nothing until 2 KB had come | fixed |
 | [mode-s-pushback-heading](mode-s-pushback-heading.md) | An aircraft in a pushback is tracked as if it moved nose first | fixed |
 | [mode-s-zero-longitude-frames](mode-s-zero-longitude-frames.md) | Frames of zeros from some transponders make a phantom aircraft | fixed |
+| [new-udp-senders-backlog-dated-now](new-udp-senders-backlog-dated-now.md) | A UDP sender's first backlog was dated now if another on its host had just begun | fixed |
 | [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | fixed |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [other-connections-gps-moves-radar](other-connections-gps-moves-radar.md) | A GPS on another connection from a radar's address overrode its `--site` | fixed |
@@ -910,11 +959,13 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [plotter-old-position-of-seldom-heard-ship](plotter-old-position-of-seldom-heard-ship.md) | A plotter is given the old position of a ship that seldom reports as the present one | fixed |
 | [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
 | [radar-backlog-after-reconnect-dated-now](radar-backlog-after-reconnect-dated-now.md) | A marine radar's backlog on a narrow link is dated now | fixed |
+| [radar-clock-a-little-slow](radar-clock-a-little-slow.md) | A marine radar's clock that was under 25 s slow was not corrected | fixed |
 | [radar-clock-doubles-ships](radar-clock-doubles-ships.md) | In a ship's log, a slow radar clock shows ships twice | fixed |
 | [radar-ignores-gps-with-own-tag](radar-ignores-gps-with-own-tag.md) | A radar's targets are dropped if its GPS has a source tag of its own | fixed |
 | [radar-log-begins-with-fast-clock](radar-log-begins-with-fast-clock.md) | In a log, a radar's fast clock is corrected only from the second `RMC` on | fixed |
 | [radar-log-fast-clock-uncorrected](radar-log-fast-clock-uncorrected.md) | A radar's fast clock went uncorrected in a log with rare `RMC`, or with the radar's own `GGA` | fixed |
 | [radar-unknown-bearing-read-as-real](radar-unknown-bearing-read-as-real.md) | A marine radar's bearing of 999.9 invents a target, and such a course drops a real one | fixed |
+| [reconnecting-radars-swap-clocks](reconnecting-radars-swap-clocks.md) | Two marine radars on one host could swap their clocks' errors when they reconnected | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
 | [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
@@ -931,6 +982,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
+| [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | unavoidable |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
 | [table-erases-destination](table-erases-destination.md) | A table's row with an IMO number or a draught erased the ship's destination and ETA | fixed |
 | [table-imo-ignored](table-imo-ignored.md) | A table's `IMO` column is ignored, so a watch list misses the ship | fixed |
@@ -949,7 +1001,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
-| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals | **open** |
+| [ci-cannot-see-a-dearer-tracker](ci-cannot-see-a-dearer-tracker.md) | CI did not notice that the tracker had become too dear for the brief's load | fixed |
+| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals, so CI would miss a slower gateway or disk path | **open** |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -963,6 +1016,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
+| [saved-never-published-in-overload](saved-never-published-in-overload.md) | A checker that was held up for 100 s reported saved observations as lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
 | [sender-test-hangs-the-build](sender-test-hangs-the-build.md) | A test of the Java client could hang the whole build | fixed |
 | [slow-uploads-test-fails-cold](slow-uploads-test-fails-cold.md) | A test of slow uploads failed now and then on a busy machine | fixed |
