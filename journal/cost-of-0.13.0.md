@@ -48,6 +48,52 @@ Those of the tracker, rules, distress, history and admission were timed only tog
 
 So they cost no CPU that shows, and reports that were refused now wait.
 
+## Against 0.12.0
+
+caf51119 and e28bb7c7 ran alternately under `cpu.py`, as [the manual](../docs/performance.md#latency-and-cpu) describes. The run with officers was alone, and the other two were side by side.
+In 0.12.0's first runs the cores waited 189 s for their host, against 1 to 13 s in the others.
+
+| load | figure | 0.12.0 | e28bb7c7 |
+| --- | --- | --- | --- |
+| 400,000 a second | µs an observation | 9.5, 8.3, 7.9 | 9.0, 9.0, 9.0 |
+| | p99, ms | 125, 66, 65 | 76, 80, 86 |
+| | p99 with the start, s | 1.2, 0.9, 1.1 | 2.4, 2.3, 2.3 |
+| With 200 officers | µs an observation | 11.5, 10.5, 9.9 | 11.5, 10.5, 11.2 |
+| | p99, ms | 76, 74, 70 | 73, 70, 73 |
+| | p99 with the start, s | 1.0, 1.2, 0.9 | 2.2, 1.9, 2.2 |
+| 150,000 in JSON | µs an observation | 17.7, 15.6, 15.2 | 17.1, 16.6, 16.8 |
+| | p99, ms | 131, 62, 61 | 62, 68, 67 |
+
+So the release takes about 7% more CPU by the medians, though the ranges overlap, and a new cluster's p99 has doubled. One run of e28bb7c7 had an object live twice for 11 s, which was not traced.
+Most of the rise from 0.6.0's 5.9 µs came before 0.12.0, though that figure is from another day.
+
+## The fixes since 7b2993e6
+
+7b2993e6 and 214b8416 ran alternately, with the cluster on 16 cores and the other benchmarks on the rest.
+
+| benchmark | 7b2993e6 | 214b8416 |
+| --- | --- | --- |
+| `cpu.py --rate 400000`, µs an observation | 9.0, 8.1, 8.6 | 9.7, 9.5, 8.9 |
+| Its timely reports unsaved from a cold start, % | 6.6, 4.5, 3.1 | 3.0, 4.1, 2.0 |
+| Its p99 with the start, s | 1.5, 1.0, 1.1 | 2.4, 2.2, 2.4 |
+| `tracker.TrackerSpeed 1`, µs an observation when calm | 4.6, 4.6, 4.9 | 4.6, 4.9, 4.5 |
+| The same in the storm's silence | 4.9, 4.5, 4.6 | 5.2, 4.7, 4.8 |
+| `zones.ZoneCost 1`, first round, µs an update with zones | 3.5, 3.5, 3.5 | 4.3, 4.1, 3.9 |
+| The same with collisions | cut off, 2.8, 3.2 | 3.0, 3.0, 2.9 |
+
+- **A cluster takes about a tenth more CPU,** with more in each pair. The tracker explains little of that, and the rest was not traced.
+- **Zones take a sixth more.** 0.12.0 took 2.1 µs in the one first round that was kept, and 1.2 to 1.7 in later rounds. Its collisions took 1.5 to 1.7.
+- A new cluster refuses less, and what it accepts waits longer.
+- 0.12.0's tracker took 4.3 to 5.1 µs when calm in six runs beside these, so the tracker's fixes show no cost there.
+
+Each of the 23 commits in that range that change the tracker also ran six times beside its parent: `TrackerSpeed 1 10000`, with that commit's `server/tracking`, twelve at a time in a shuffled order.
+The medians lie between 22.0 and 24.9 s, with 23.6 for 7b2993e6 and 23.4 for the last. One build's runs differ by up to a third, and about half of this first round is warm-up. So it rules out only a large cost.
+
+**Not timed singly:** any commit outside the tracker, including those to admission, the rules, the streams and the log. **Not timed against a parent at all:** every commit after 214b8416.
+
+The manual's other figures were not compared with 0.12.0. Those of Kafka, a full worker and floods are of fa6ceee2, as are the last two runs of a lost site. The first of those, and the last three of `whole-brief`, are of 8af43b14.
+A lost site refuses 34 to 56%, where the manual had 21 to 36% before. The two worst runs had 39 and 20 s of waiting for the host, the benchmarks before them included.
+
 ## Leads from the tests of the fixes
 
 None is reproduced or traced.
