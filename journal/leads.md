@@ -9,6 +9,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - Large packets that are lost on their way to a worker keep rows from it for good. The worker resigned after about 8 s, and the others then saved everything.
 - Only 32 nameless endings are kept, so a closed call may return. Its closed alert still covers it (`DistressSignalsTest.aNamelessCallStaysClosedAfterManyOthers`).
 - Before `finalize`, a drawn era has only 80 terms, so many elections could cross into another. A candidate there draws anew, and 60 simulations with 500 elections each broke nothing (`RewindSimulationTest.norIfAnEraOfThatTimeRunsOutOfTerms`).
+- In random stories, a track showed an emergency and no alert bore its caller's identity. When that came again, the caller had resumed a track of an earlier story, which had coasted there, and which a supervisor had named otherwise.
 
 ## Read, and judged harmless
 
@@ -57,7 +58,6 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - Rewinds of several nodes have had no independent test since eras were made finer.
 - In the console, a misspelt `rule` in an imported file is saved as a property like any other, and a shelving's own words count toward a note's 1,000 characters. *Silence* also covers an alert that sounds again within its 30 s, and a merged alert's open log says that it was closed.
 - TAK may be told to cancel a casualty outside its box whose track is merged.
-- In one random story of 1,077, amid cell moves, a track showed an emergency and no alert bore its caller's identity. The likely cause is that its first report resumed a labelled radar track of an earlier story, which had coasted there, so that the alert bore that name. This was not confirmed, and further runs did not show it.
 - After 30 s with no radar, a nameless casualty got a second track and could not be cancelled. An early cancellation with no position once ended a call though two namesakes were live by then.
 - In an upgrade from 0.12.0, one note was added twice and eight lone cancellations left no alert, all begun while old nodes ran. Both are bugs of that release, but the cases were not traced.
 - While S3 hangs and the audit table is full, new deeds lie on one node's disk. Alerts that expire in the archive may name no gap, and a lagging webhook may miss archived alerts after the archive is moved.

@@ -9,7 +9,7 @@ import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A case's calls from places at which no craft was known. Each may be a wrong position, or from a namesake that has yet to be heard. */
+/** A case's calls with no position, or from places at which no craft was known. Each may be from a namesake that has yet to be heard. */
 final class CallsFromElsewhere {
     private static final int MOST = 4;
 
@@ -51,6 +51,6 @@ final class CallsFromElsewhere {
     }
 
     private static boolean isFromOnePlace(Signal one, Signal other) {
-        return one.sighting().match(other.sighting()) == Match.SAME;
+        return (one.place() == null && other.place() == null) || one.sighting().match(other.sighting()) == Match.SAME;
     }
 }

@@ -155,11 +155,11 @@ final class Queries {
         Sighting caller = candidate.place() == null ? signal.sighting() : candidate;
         Ruling ruling = calls.hear(new Calls.Call(signal, caller, track, source, false), fleet, nowMs);
         Case on = ruling.on();
-        boolean isPlacedCall = signal.type() == Signal.Type.CALL && signal.identity() != null && signal.place() != null;
+        boolean isNamedCall = signal.type() == Signal.Type.CALL && signal.identity() != null;
         if (on != null
                 && on.stands()
                 && !on.isStorm()
-                && isPlacedCall
+                && isNamedCall
                 && (track == 0 || signal.sighting().match(caller) != Match.SAME)) {
             on.elsewhere.add(signal);
         }

@@ -564,6 +564,18 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aCallWithNoPositionReachesALateNamesakeThoughItHasJoinedOneThatHadOne() {
+        Ship first = coast.ship(0, SHIP, 0);
+        sayAt(CALL, SHIP, first.place, 0);
+        say(CALL, "dsc", 0);
+
+        Ship second = coast.ship(1, SHIP, 50_000);
+        coast.pass(15_000);
+
+        assertThat(coast.active()).map(Alert::track).containsExactly(first.id, second.id);
+    }
+
+    @Test
     void aCallFromAShipsOwnPlaceStaysWithHerWhereverSheStops() {
         Ship casualty = coast.ship(0, SHIP, 0);
         Ship namesake = coast.ship(1, SHIP, 30_000);
