@@ -319,6 +319,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
 | [undone-identify-loses-a-casualty](undone-identify-loses-a-casualty.md) | Taking back an `identify` of one casualty as another leaves one of them with no alert | fixed |
 | [undone-merge-leaves-fire-on-wrong-ship](undone-merge-leaves-fire-on-wrong-ship.md) | After a merge is undone, one ship's text of fire stays on the other | fixed |
+| [unplaced-call-hidden-by-placed-one](unplaced-call-hidden-by-placed-one.md) | A call with no position never reached a namesake that was found late, if its alert also had a call with one | fixed |
 | [unplaced-call-leaves-its-ship](unplaced-call-leaves-its-ship.md) | After a silent shard, the alert of a call with no position was moved to a namesake | fixed |
 | [unplaced-call-vanishes](unplaced-call-vanishes.md) | A call with no position that nobody acknowledged vanished after 15 minutes, and left no record | fixed |
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
