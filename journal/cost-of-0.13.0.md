@@ -51,7 +51,7 @@ So they cost no CPU that shows, and reports that were refused now wait.
 ## Against 0.12.0
 
 caf51119 and e28bb7c7 ran alternately under `cpu.py`, as [the manual](../docs/performance.md#latency-and-cpu) describes. The run with officers was alone, and the other two were side by side.
-In 0.12.0's first runs the cores waited 189 s for their host, against 1 to 13 s in the others.
+In 0.12.0's first runs the cores waited 189 s for their host, against at most 13 s in the others.
 
 | load | figure | 0.12.0 | e28bb7c7 |
 | --- | --- | --- | --- |
@@ -93,6 +93,20 @@ The medians lie between 22.0 and 24.9 s, with 23.6 for 7b2993e6 and 23.4 for the
 
 The manual's other figures were not compared with 0.12.0. Those of Kafka, a full worker and floods are of fa6ceee2, as are the last two runs of a lost site. The first of those, and the last three of `whole-brief`, are of 8af43b14.
 A lost site refuses 34 to 56%, where the manual had 21 to 36% before. The two worst runs had 39 and 20 s of waiting for the host, the benchmarks before them included.
+
+## The fault suite
+
+The default suite ran once on 6beb6cbf, three cases at a time on 10 or 11 cores each. The two overloads had 16 cores, beside runs of `quality` that ran out of time and gave no figures.
+Of its 32 cases, 24 passed. `clock-ahead` was cut off for want of time, and `clock-behind` did not run. These six [failed](bugs/c5-fault-suite-not-clean.md), and none was traced.
+
+| case | worst 10 s p99, ms | unsaved | why |
+| --- | --- | --- | --- |
+| `reboot-all` | 14,463 | 33.881% | Two long doubles, the first of 14 s |
+| `empty-disk-peer-down` | 23,935 | 32.685% | An object was live twice for 12 s |
+| `narrow-links` | 6,367 | 18.728% | Two lapses of service. In the first, only 63% was saved on the narrow links |
+| `amid-moves` | 4,799 | 16.086% | Too many refused |
+| `lossy-links` | 1,567 | 7.507% | Too many refused |
+| `two-of-five` | 843 | 7.533% | Too many refused |
 
 ## Leads from the tests of the fixes
 
