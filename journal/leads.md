@@ -59,6 +59,5 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - In the console, a misspelt `rule` in an imported file is saved as a property like any other, and a shelving's own words count toward a note's 1,000 characters. *Silence* also covers an alert that sounds again within its 30 s, and a merged alert's open log says that it was closed.
 - TAK may be told to cancel a casualty outside its box whose track is merged.
 - After 30 s with no radar, a nameless casualty got a second track and could not be cancelled. An early cancellation with no position once ended a call though two namesakes were live by then.
-- In an upgrade from 0.12.0, one note was added twice and eight lone cancellations left no alert, all begun while old nodes ran. Both are bugs of that release, but the cases were not traced.
 - While S3 hangs and the audit table is full, new deeds lie on one node's disk. Alerts that expire in the archive may name no gap, and a lagging webhook may miss archived alerts after the archive is moved.
 - A node of 0.12.0 that was down at `finalize` runs on, and says only that it is cut off. On a full disk, compacting may delete the saved repeats of names. An ASTERIX radar whose site comes by another socket may go unplaced.

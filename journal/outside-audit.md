@@ -376,3 +376,14 @@ The cluster's first seconds under load still had reports that took up to 8.6 s.
 *On three machines* all but 527 of the 36,042 slow reports came in the 30 s after the flood met the flush, when the cluster was offered about 850,000 reports a second. Those 527 took up to 3.8 s, in a one-way partition.
 The compressed JSON streams lagged in all six tries of this flood, three of them after 4b0ea7b, by 7 to 13 s at the worst node. The cause is not proven. The nodes were 16 to 38% idle with short send queues, and admission
 does not count a reader's lag. But the client's machine was only 8 to 32% idle, so it may have added to the lag. The next step is to run the readers on a machine of their own, and to record `behind_ms`.
+
+**The last check of 0.13.0** (6beb6cbf) was made by someone who wrote none of it, on three nodes with shared cores. No run lost a saved report or applied one twice. A second recorder, which shares no code with the product, caught 34 of 36 planted faults, and the other two once they were planted on other rows.
+
+| run | saved | p99 | flagged |
+| --- | --- | --- | --- |
+| The audit, storm 2,000: an upgrade from 0.12.0, kills, pauses, moves, a partition, a restore | 283,953 | 0.64 s | Four lone cancellations left no alert before the first node was replaced. |
+| The second recorder, 2,000 a second: kills, a wipe, pauses, cuts | 416,596 | 1.02 s | An overtaken shelving was refused, as documented. |
+| The audit, storm 8,000, with an archive: those faults, an old disk, and all nodes killed | 222,790 | 1.28 s outside the outage | [An id passed to a neighbour](bugs/id-passes-to-neighbour-after-a-gap.md) after a pause. |
+| 919 random stories of distress, the last 232 on c1c1ea80 | | | Twelve documented doubts. |
+
+It also found [a doubled note](bugs/old-note-repeated-after-upgrade.md), whose fix came after it. It did not try the full load, floods, power cuts, clocks, sign-in, the console or the outputs.

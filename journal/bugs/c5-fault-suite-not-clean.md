@@ -1,4 +1,4 @@
-# On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow
+# Some cases of `harbor-watch faults` refuse more timely reports than they allow, or show an object live twice after a reboot or an empty disk
 
 - State: open
 - Kind: stalls
@@ -17,3 +17,6 @@ A trace put all of that case's refusals in its first seven seconds, before any f
 The losses that its void run of `overload-both` reported were [the checker's own](saved-never-published-in-overload.md).
 
 `reboot-all --objects 3000` on three cores failed in three runs of eight, for an object that was live twice for 12 or 13 s. In the two that were read, both tracks dated from the moment of the kill, and the time with no node running was counted.
+
+The last run of 0.13.0's default suite, three cases at a time on a machine with no other work, passed 24 and failed six, of which none was traced. `reboot-all` and `empty-disk-peer-down` had an object live twice for over 10 s.
+`narrow-links` saved too little, and `amid-moves`, `lossy-links` and `two-of-five` refused 16, 7.5 and 7.5%. `clock-ahead` was cut off, and `clock-behind` did not run.

@@ -29,3 +29,5 @@ Twelve storms of 20,000 objects from seed 2100001 had 100 such spells under 0.12
 
 Two cures were run on twelve storms of 8,000, which had 49. Taking tracks that were never live [off the screen sooner](f10-rough-input.md) left 48.
 Doing so for suspected tracks that two scans have missed left 45, but real ships left the screen a tenth more often, so it was not kept.
+
+On real nodes with no fault, one run in twelve of `cpu.py --rate 400000` (seed 1302) had an object live twice for 11 s. It was not traced.

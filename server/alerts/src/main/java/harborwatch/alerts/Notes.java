@@ -29,6 +29,8 @@ final class Notes {
 
     Notes(AlertDraft alert) {
         this.alert = alert;
+        // Earlier releases kept no versions. This one surely has those notes, so a request from before it is a repeat.
+        alert.notes.stream().filter(note -> !isSystems(note)).forEach(note -> versions.put(note, alert.version));
     }
 
     /**

@@ -45,6 +45,19 @@ final class RestoredAlertsTest {
         }
     }
 
+    @Test
+    void aNoteThatAnEarlierReleaseKeptIsNotAddedAgainByItsRepeat() {
+        coast.tell(0, word(true, "dsc", 300));
+        var first = new Act(Action.NOTE, coast.only().id(), 1, "north", "Calling her");
+        coast.tell(0, first);
+        coast.tell(0, new Act(Action.NOTE, coast.only().id(), 2, "north", "No answer"));
+        coast = coast.restoredAfter(0, false);
+
+        coast.tell(0, first);
+
+        assertThat(coast.only().notes()).map(Alert.Note::text).containsOnlyOnce("Calling her");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCancellationEndsNoCallThatWasMadeAfterIt(boolean hasCases) {
