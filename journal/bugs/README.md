@@ -410,7 +410,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | fixed |
 | [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
 | [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose in a soak of 48 minutes, and was not known to level off | fixed |
-| [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | On a busy machine, some cases of `harbor-watch faults` refuse more timely reports than they allow | **open** |
+| [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | Some cases of `harbor-watch faults` refuse more timely reports than they allow, or show an object live twice after a reboot or an empty disk | **open** |
 | [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0: a collapse at 2.7 million reports a second, and tracks that seemed to circle between shards | fixed |
 | [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 15 s to return | **open** |
 | [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
@@ -778,6 +778,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [note-repeated-after-merge](note-repeated-after-merge.md) | A note that was resent over a minute later was kept twice if its alert had been merged | fixed |
 | [note-shown-on-far-namesake](note-shown-on-far-namesake.md) | A note on a ship is also shown on a live namesake that another shard has | fixed |
 | [old-disks-hide-lost-alerts-and-deeds](old-disks-hide-lost-alerts-and-deeds.md) | After a vouch for old disks, reads claimed to be whole for the lost stretch | fixed |
+| [old-note-repeated-after-upgrade](old-note-repeated-after-upgrade.md) | A note that was written under 0.12.0 was added again if its request was repeated after the upgrade | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
 | [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
