@@ -1,5 +1,6 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.http.Json;
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
@@ -97,11 +98,11 @@ public final class BackupCommand implements Callable<Integer> {
 
     private int update(BackupFolder folder, HarborClient client) throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        JsonNode listed = Replies.JSON.readTree(Retries.patiently(() -> client.get("/v1/backup")));
+        JsonNode listed = Json.MAPPER.readTree(Retries.patiently(() -> client.get("/v1/backup")));
         if (!listed.has("expiries")) {
             throw new UserError("the cluster runs an older release; back it up with that release's program");
         }
-        Listing now = Replies.JSON.treeToValue(listed, Listing.class);
+        Listing now = Json.MAPPER.treeToValue(listed, Listing.class);
         Optional<Manifest> before = folder.manifest();
         if (before.isPresent() && !before.get().cluster().equals(now.cluster())) {
             throw new UserError(path + " is a backup of another cluster; give this one a folder of its own");
@@ -130,7 +131,7 @@ public final class BackupCommand implements Callable<Integer> {
             return 1;
         }
         try {
-            client.post("/v1/backup", Replies.JSON.writeValueAsBytes(Map.of("time", now.time())));
+            client.post("/v1/backup", Json.MAPPER.writeValueAsBytes(Map.of("time", now.time())));
         } catch (IOException e) {
             out.println("The backup is whole, but the cluster could not note its time: " + e.getMessage());
         }

@@ -1,5 +1,6 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -64,11 +65,11 @@ record BackupFolder(Path path, Consumer<String> warnings) {
     }
 
     private static Manifest parse(byte[] json) {
-        int format = Replies.JSON.readTree(json).path("format").asInt(0);
+        int format = Json.MAPPER.readTree(json).path("format").asInt(0);
         if (format < 1 || format > FORMAT) {
             throw new UserError("the backup has format %d; this program reads up to %d".formatted(format, FORMAT));
         }
-        return Replies.JSON.readValue(json, Manifest.class);
+        return Json.MAPPER.readValue(json, Manifest.class);
     }
 
     Manifest requireManifest() {
@@ -78,7 +79,7 @@ record BackupFolder(Path path, Consumer<String> warnings) {
     /** Keeps a manifest's files from later backups, until the file that is returned is deleted. */
     Path pin(Manifest manifest, String mark) throws IOException {
         Path file = path.resolve("restoring-" + manifest.time() + "-" + mark);
-        write(file, Replies.JSON.writeValueAsBytes(manifest));
+        write(file, Json.MAPPER.writeValueAsBytes(manifest));
         return file;
     }
 
@@ -98,7 +99,7 @@ record BackupFolder(Path path, Consumer<String> warnings) {
 
     /** Then deletes the other versions of its items, unless they are pinned. Files of any other item may be a last copy, and stay. */
     void save(Manifest manifest) throws IOException {
-        byte[] json = Replies.JSON.writeValueAsBytes(manifest);
+        byte[] json = Json.MAPPER.writeValueAsBytes(manifest);
         write(path.resolve(MANIFEST_COPY), json);
         write(path.resolve(MANIFEST), json);
         var kept = new ArrayList<>(manifest.allItems());

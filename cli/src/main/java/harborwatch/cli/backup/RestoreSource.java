@@ -1,5 +1,6 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -150,6 +151,6 @@ final class RestoreSource implements AutoCloseable {
             throws IOException, InterruptedException {
         var order = new TreeMap<String, Object>(needs);
         order.put("backup", manifest.cluster() + "/" + manifest.time());
-        Retries.patiently(() -> client.post("/v1/restore", Replies.JSON.writeValueAsBytes(order)));
+        Retries.patiently(() -> client.post("/v1/restore", Json.MAPPER.writeValueAsBytes(order)));
     }
 }

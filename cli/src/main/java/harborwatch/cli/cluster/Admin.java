@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
@@ -27,12 +28,12 @@ public record Admin(HarborClient client) implements AutoCloseable {
     }
 
     public Storage storage() throws IOException {
-        return Replies.JSON.readValue(client.get("/v1/storage"), Storage.class);
+        return Json.MAPPER.readValue(client.get("/v1/storage"), Storage.class);
     }
 
     /** Hottest first. */
     public List<CellLoads.Cell> cells() throws IOException {
-        return Replies.JSON.readValue(client.get("/v1/cells"), CellLoads.class).cells();
+        return Json.MAPPER.readValue(client.get("/v1/cells"), CellLoads.class).cells();
     }
 
     public void drain(int node) throws IOException {
@@ -50,7 +51,7 @@ public record Admin(HarborClient client) implements AutoCloseable {
     /** Returns how many of the node's replicas were waiting. */
     public int vouch(int node) throws IOException {
         byte[] reply = post("/v1/nodes/" + node + "/vouch", Map.of());
-        return Replies.JSON.readTree(reply).path("released").asInt();
+        return Json.MAPPER.readTree(reply).path("released").asInt();
     }
 
     public ClusterStatus finalizeUpgrade() throws IOException {
@@ -97,7 +98,7 @@ public record Admin(HarborClient client) implements AutoCloseable {
     }
 
     private static ClusterStatus statusIn(byte[] reply) {
-        return Replies.JSON.readValue(reply, ClusterStatus.class);
+        return Json.MAPPER.readValue(reply, ClusterStatus.class);
     }
 
     static Stream<String> hindrances(ClusterStatus status, int draining) {
@@ -115,6 +116,6 @@ public record Admin(HarborClient client) implements AutoCloseable {
     }
 
     private byte[] post(String path, Map<String, ?> body) throws IOException {
-        return client.post(path, Replies.JSON.writeValueAsBytes(body));
+        return client.post(path, Json.MAPPER.writeValueAsBytes(body));
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.cli.feed;
 
+import harborwatch.api.http.Json;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import harborwatch.api.history.IncidentBundle;
@@ -144,7 +145,7 @@ final class IncidentCommand implements Callable<Integer> {
                     throw new IOException(sumAndName[1] + " was damaged on its way; run this again");
                 }
             }
-            return Replies.JSON.readValue(
+            return Json.MAPPER.readValue(
                     Files.readAllBytes(files.getPath(IncidentBundle.ABOUT)), IncidentBundle.About.class);
         }
     }

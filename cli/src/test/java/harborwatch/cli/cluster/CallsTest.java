@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -261,10 +262,10 @@ final class CallsTest {
     }
 
     private JsonNode post(String path, String body) throws IOException {
-        return Replies.JSON.readTree(client.post(path, body.replace('\'', '"').getBytes(UTF_8)));
+        return Json.MAPPER.readTree(client.post(path, body.replace('\'', '"').getBytes(UTF_8)));
     }
 
     private JsonNode get(String path) throws IOException {
-        return Replies.JSON.readTree(client.get(path));
+        return Json.MAPPER.readTree(client.get(path));
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,7 +171,7 @@ final class ClusterLifeTest {
             byte[] line =
                     """
                     {"sensor":"ais","seq":%d,"time":%d,"lat":39.09,"lon":23.24,"speed_mps":0,"identity":"%s"}""".formatted(saved, System.currentTimeMillis(), IDENTITY).getBytes(UTF_8);
-            eventually(() -> Replies.JSON
+            eventually(() -> Json.MAPPER
                             .readTree(client.post("/v1/observations", line))
                             .path("saved")
                             .asInt()
@@ -182,7 +183,7 @@ final class ClusterLifeTest {
         var features = new ArrayList<JsonNode>();
         try (HarborClient client = client(node, token)) {
             eventually(() -> {
-                Replies.JSON.readTree(client.get("/v1/tracks")).path("features").forEach(features::add);
+                Json.MAPPER.readTree(client.get("/v1/tracks")).path("features").forEach(features::add);
                 return !features.isEmpty();
             });
         }

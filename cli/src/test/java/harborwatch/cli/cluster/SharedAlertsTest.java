@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -177,7 +178,7 @@ final class SharedAlertsTest {
 
     private int workerOf(int shard) throws IOException {
         try (var client = new HarborClient(folder.urls(), officer)) {
-            return Replies.JSON
+            return Json.MAPPER
                     .readTree(client.get("/v1/cluster"))
                     .requiredAt("/shards/" + shard + "/worker")
                     .asInt();

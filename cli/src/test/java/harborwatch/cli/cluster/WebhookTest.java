@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,7 +110,7 @@ final class WebhookTest {
             boolean isTaken =
                     !isDown && signature.equals(exchange.getRequestHeaders().getFirst("Harbor-Signature"));
             if (isTaken) {
-                Replies.JSON.readTree(body).required("alerts").forEach(received::add);
+                Json.MAPPER.readTree(body).required("alerts").forEach(received::add);
             }
             attempts.incrementAndGet();
             exchange.sendResponseHeaders(isTaken ? 204 : 503, -1);
@@ -117,6 +118,6 @@ final class WebhookTest {
     }
 
     private static JsonNode post(HarborClient client, String path, String json) throws IOException {
-        return Replies.JSON.readTree(client.post(path, json.replace('\'', '"').getBytes(UTF_8)));
+        return Json.MAPPER.readTree(client.post(path, json.replace('\'', '"').getBytes(UTF_8)));
     }
 }

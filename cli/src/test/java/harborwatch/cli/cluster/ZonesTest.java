@@ -1,5 +1,6 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,7 +77,7 @@ final class ZonesTest {
 
                 record Zone(String id) {}
                 record Zones(List<Zone> features) {}
-                assertThat(Replies.JSON
+                assertThat(Json.MAPPER
                                 .readerFor(Zones.class)
                                 .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                                 .<Zones>readValue(client.open("/v1/zones", Duration.ofMinutes(1)))
@@ -99,7 +100,7 @@ final class ZonesTest {
         reportUntil(client, 2);
 
         int shard = client.alerts().open().alerts().getFirst().shard();
-        int worker = Replies.JSON
+        int worker = Json.MAPPER
                 .readTree(client.get("/v1/cluster"))
                 .at("/shards/" + shard + "/worker")
                 .asInt();
@@ -108,7 +109,7 @@ final class ZonesTest {
         report(client);
 
         assertThat(states(client)).containsExactlyInAnyOrder("enter quay true", "listed wanted true");
-        assertThat(Replies.JSON
+        assertThat(Json.MAPPER
                         .readTree(client.post("/v1/zones/preview", bytes(ZONE)))
                         .required("rules"))
                 .extracting(rule -> rule.required("alerts").asInt())
@@ -116,11 +117,11 @@ final class ZonesTest {
     }
 
     private void carryOn(HarborClient client) throws Exception {
-        assertThat(Replies.JSON
+        assertThat(Json.MAPPER
                         .readTree(client.get("/v1/zones?bbox=23,39,24,40"))
                         .required("features"))
-                .containsExactly(Replies.JSON.readTree(ZONE));
-        assertThat(Replies.JSON
+                .containsExactly(Json.MAPPER.readTree(ZONE));
+        assertThat(Json.MAPPER
                         .readTree(client.get("/v1/zones?bbox=170,39,22,40"))
                         .required("features"))
                 .isEmpty();

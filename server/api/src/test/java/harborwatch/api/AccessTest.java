@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.api.access.Confirmation;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
-import harborwatch.api.http.Replies;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -164,7 +164,7 @@ class AccessTest {
 
     @Test
     void theFoundingTokenCanBeReplacedButNotByItself() {
-        JsonNode founder = Replies.JSON.readTree(
+        JsonNode founder = Json.MAPPER.readTree(
                 server.send(server.request("/v1/whoami", ADMIN)).body());
         assertThat(revoke(founder, ADMIN)).isEqualTo(409);
         assertThat(revoke(founder, tokenOf(server.issue("{\"name\":\"heir\",\"role\":\"admin\"}"))))

@@ -9,7 +9,7 @@ import harborwatch.api.alerts.EmergencyEndpoint;
 import harborwatch.api.alerts.ListedCalls;
 import harborwatch.api.alerts.Pauses;
 import harborwatch.api.history.OldAlerts;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
@@ -117,7 +117,7 @@ final class AlertsTest {
                 .allMatch(path ->
                         server.send(server.request(path, TestServer.ADMIN)).statusCode() == 400);
         List<String> listed = Stream.of(1, 2)
-                .flatMap(part -> Replies.JSON
+                .flatMap(part -> Json.MAPPER
                         .readTree(server.send(server.request(moment + "&parts=2&part=" + part, TestServer.ADMIN))
                                 .body())
                         .findValuesAsString("alert")
@@ -135,7 +135,7 @@ final class AlertsTest {
             alert.notes.add(new Alert.Note("desk", 6, "<b>\n"));
         });
 
-        assertThat(get("/v1/alerts").at("/alerts/0")).isEqualTo(Replies.JSON.readTree("""
+        assertThat(get("/v1/alerts").at("/alerts/0")).isEqualTo(Json.MAPPER.readTree("""
                 {"alert":"a","version":1,"on":"distress","priority":"emergency","emergency":"sart","track":"7f",
                 "identity":"mmsi:240000123","raised":1800000000010,"changed":1800000000000,"lat":39.1,"lon":-23.2,"err_m":10,
                 "active":true,"acknowledged":{"by":"desk","time":5},"notes":[{"by":"desk","time":6,"text":"<b>\\n"}],
@@ -356,7 +356,7 @@ final class AlertsTest {
         String sensors = role.equals("sensor") ? ",'sensors':['cape']" : "";
         String body = post("/v1/tokens", TestServer.ADMIN, "{'name':'desk','role':'" + role + "'" + sensors + "}")
                 .body();
-        return Replies.JSON.readTree(body).required("token").asString();
+        return Json.MAPPER.readTree(body).required("token").asString();
     }
 
     private HttpResponse<String> calls(String entries) {
@@ -368,7 +368,7 @@ final class AlertsTest {
     }
 
     private JsonNode get(String path) {
-        return Replies.JSON.readTree(
+        return Json.MAPPER.readTree(
                 server.send(server.request(path, TestServer.ADMIN)).body());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.access.Access;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Turns;
 import harborwatch.api.people.AuditLog;
@@ -132,7 +133,7 @@ final class DeedsTest {
     @Test
     void whatWaitsItsTurnIsNotDoneOnceItsTokenIsRevoked() throws Exception {
         try (TestServer server = start()) {
-            var issued = Replies.JSON.readTree(server.send(server.post(
+            var issued = Json.MAPPER.readTree(server.send(server.post(
                             "/v1/tokens", TestServer.ADMIN, "{\"name\":\"leaver\",\"role\":\"supervisor\"}"))
                     .body());
             var reply = server.sendAsync(

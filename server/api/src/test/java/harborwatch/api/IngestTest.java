@@ -5,8 +5,8 @@ import static harborwatch.api.TestServer.line;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
-import harborwatch.api.http.Replies;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
@@ -89,7 +89,7 @@ class IngestTest {
                 .toList()));
         String body = line("a", 1) + line("a", 2) + "\n" + line("a", 3) + line("b", 4) + line("b", 5) + line("b", 6);
 
-        JsonNode reply = Replies.JSON.readTree(post(body).body());
+        JsonNode reply = Json.MAPPER.readTree(post(body).body());
         assertThat(reply.path("saved").asInt()).isEqualTo(1);
         assertThat(reply.path("refused")
                         .valueStream()
@@ -223,7 +223,7 @@ class IngestTest {
                 "\"identity\":\"mmsi:\\u003970000001\"",
                 "\"emergency\" : \"squawk_7700\"")) {
             String body = line("r", 1) + "\n" + line("r", 2).replace("}", "," + sign + "}") + line("r", 3);
-            JsonNode reply = Replies.JSON.readTree(post(body).body());
+            JsonNode reply = Json.MAPPER.readTree(post(body).body());
             assertThat(reply.path("saved").asInt())
                     .as("the other lines are repeats")
                     .isEqualTo(3);

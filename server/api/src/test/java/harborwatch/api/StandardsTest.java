@@ -9,7 +9,7 @@ import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.standards.NameEndpoints;
@@ -450,7 +450,7 @@ final class StandardsTest {
 
     private JsonNode postNames(String token, String entries) {
         HttpRequest.Builder post = server.post("/", token, "{\"names\":[" + entries + "]}");
-        return Replies.JSON.readTree(
+        return Json.MAPPER.readTree(
                 server.send(post.uri(URI.create(origin + "/v1/names"))).body());
     }
 
@@ -460,7 +460,7 @@ final class StandardsTest {
     }
 
     private static String entry(String identity, String part, String text) {
-        return Replies.JSON.writeValueAsString(Map.of("identity", identity, part, text));
+        return Json.MAPPER.writeValueAsString(Map.of("identity", identity, part, text));
     }
 
     private @Nullable String nameOf(String identity) {
@@ -480,7 +480,7 @@ final class StandardsTest {
     }
 
     private JsonNode get(String url) {
-        return Replies.JSON.readTree(server.send(request(url)).body());
+        return Json.MAPPER.readTree(server.send(request(url)).body());
     }
 
     private HttpRequest.Builder request(String url) {

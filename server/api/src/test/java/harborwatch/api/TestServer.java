@@ -5,8 +5,8 @@ import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
-import harborwatch.api.http.Replies;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
 import harborwatch.api.sensors.SensorLedger;
@@ -133,7 +133,7 @@ public final class TestServer implements AutoCloseable {
     }
 
     JsonNode issue(String json) {
-        return Replies.JSON.readTree(send(post("/v1/tokens", ADMIN, json)).body());
+        return Json.MAPPER.readTree(send(post("/v1/tokens", ADMIN, json)).body());
     }
 
     static String line(String sensor, int seq) {

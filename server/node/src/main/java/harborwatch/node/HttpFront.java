@@ -23,6 +23,8 @@ import harborwatch.api.history.ArchiveKeeper;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.Closures;
 import harborwatch.api.history.HistoryEndpoints;
+import harborwatch.api.history.HoldEndpoints;
+import harborwatch.api.history.Holds;
 import harborwatch.api.history.IncidentEndpoint;
 import harborwatch.api.history.ObservationEndpoints;
 import harborwatch.api.history.OldAlerts;
@@ -48,6 +50,7 @@ import harborwatch.api.picture.SearchEndpoint;
 import harborwatch.api.sensors.LastKnown;
 import harborwatch.api.sensors.LastKnownEndpoint;
 import harborwatch.api.sensors.RecentBearings;
+import harborwatch.api.sensors.SensorAlarm;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.sensors.SensorLedger;
 import harborwatch.api.standards.CotEndpoints;
@@ -230,7 +233,8 @@ final class HttpFront implements AutoCloseable {
                         tokens,
                         clock),
                 new ObservationEndpoints(data.history()),
-                archive,
+                new HoldEndpoints(
+                        new Holds(cluster.controller()), history.archiver().isPresent(), clock),
                 new HistoryEndpoints(data.history(), data.picture(), data.names(), cluster.controller()),
                 sensors,
                 new CorrectionEndpoint(
@@ -278,7 +282,7 @@ final class HttpFront implements AutoCloseable {
         var api = new ApiConfig(
                 address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
         server = ApiServer.start(vertx, api, tokens, metrics, endpoints);
-        vertx.setPeriodic(SensorEndpoints.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
+        vertx.setPeriodic(SensorAlarm.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());
         vertx.setPeriodic(WebhookSender.SEND_EVERY_MS, _ -> {

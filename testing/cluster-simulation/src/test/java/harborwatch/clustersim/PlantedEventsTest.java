@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.api.http.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -187,7 +188,7 @@ final class PlantedEventsTest {
                             .formatted(lon(number, -300), lon(number, 300), 300 / METRES_PER_DEGREE);
             String json = "{'type':'Feature','geometry':{'type':%s},'properties':{%s}}"
                     .formatted(geometry, story.properties());
-            return OrderJson.zone(story.name(), Replies.JSON.readTree(json.replace('\'', '"')));
+            return OrderJson.zone(story.name(), Json.MAPPER.readTree(json.replace('\'', '"')));
         }
 
         /** The stories lie along the equator, which is an edge of cells, and the first on the antimeridian. */

@@ -5,6 +5,7 @@ import harborwatch.api.access.Access;
 import harborwatch.api.history.OldAlerts;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -111,7 +112,7 @@ public final class AlertEndpoints implements Endpoints {
             Replies.after(
                     request,
                     Replies.IN_TURN,
-                    () -> Replies.JSON.writeValueAsBytes(
+                    () -> Json.MAPPER.writeValueAsBytes(
                             listingOf(found, from.isEmpty() ? json::published : json::recalled)),
                     body -> Replies.bytes(request, "application/json", body));
         });

@@ -5,7 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Bytes;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
@@ -63,7 +63,7 @@ final class AlertJson implements AlertLines {
     }
 
     private static byte[] lineOf(Object value) {
-        return Bytes.concat(Replies.JSON.writeValueAsBytes(value), new byte[] {'\n'});
+        return Bytes.concat(Json.MAPPER.writeValueAsBytes(value), new byte[] {'\n'});
     }
 
     private static @Nullable String titleOf(@Nullable String identity, Names names) {

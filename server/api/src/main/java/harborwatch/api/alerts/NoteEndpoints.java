@@ -1,12 +1,10 @@
 package harborwatch.api.alerts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -14,7 +12,6 @@ import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
-import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import io.vertx.ext.web.RoutingContext;
@@ -30,47 +27,14 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Officers' notes on tracks. A note goes with its track through merges, and with its identity to later tracks. */
 public record NoteEndpoints(
         Registry registry, LongFunction<CompletableFuture<Optional<Trail>>> trails, InstantSource clock)
         implements Endpoints {
-    public static final String TABLE = "notes";
-
     private static final int MOST = 500;
-    public static final int USUAL_S = 86_400;
-    private static final int LONGEST_S = 30 * USUAL_S;
-
-    /** Its {@code heir} is the track that has had the reports of its own since a supervisor merged or ended that. */
-    public record Note(
-            String note,
-            String track,
-            @Nullable String identity,
-            String by,
-            long time,
-            long until,
-            String text,
-            @Nullable String heir) {
-        Note on(String id, @Nullable String next) {
-            return new Note(note, id, identity, by, time, until, text, next);
-        }
-
-        Note endedBy(long timeMs) {
-            return new Note(note, track, identity, by, time, Math.min(until, timeMs), text, heir);
-        }
-
-        boolean isPartOf(Trail trail) {
-            long id = TrackRows.parseId(track);
-            return id == trail.track().id() || trail.mergedFrom().contains(id);
-        }
-
-        boolean isOn(Trail trail) {
-            return isPartOf(trail)
-                    || (identity != null && identity.equals(identityOf(trail)) && !sharesIdentity(trail));
-        }
-    }
+    private static final int LONGEST_S = 30 * Note.USUAL_S;
 
     @Override
     public void addTo(Routes routes) {
@@ -93,7 +57,7 @@ public record NoteEndpoints(
                         ? CompletableFuture.completedFuture(current)
                         : trailIn(request)
                                 .thenCompose(trail -> notesOn(trail, current))
-                                .thenApply(notes -> Lists.transform(notes, note -> note.on(note.track, null))),
+                                .thenApply(notes -> Lists.transform(notes, note -> note.on(note.track(), null))),
                 notes -> Replies.json(request, Map.of("notes", notes)));
     }
 
@@ -106,7 +70,7 @@ public record NoteEndpoints(
                     .collect(Collectors.toMap(id -> id, id -> trails.apply(TrackRows.parseId(id))));
             return CompletableFuture.allOf(others.values().toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> found.stream()
-                            .filter(note -> Optional.ofNullable(others.get(note.track))
+                            .filter(note -> Optional.ofNullable(others.get(note.track()))
                                     .flatMap(CompletableFuture::join)
                                     .filter(other -> isLiveNamesake(other, trail))
                                     .isEmpty())
@@ -119,7 +83,7 @@ public record NoteEndpoints(
         TrackRows last = other.track().last();
         List<Point> points = trail.track().points();
         return last.status(0) == Status.LIVE
-                && Objects.equals(identityOf(other), identityOf(trail))
+                && Objects.equals(Note.identityOf(other), Note.identityOf(trail))
                 && !points.isEmpty()
                 && last.time(0) > points.getFirst().time();
     }
@@ -137,18 +101,19 @@ public record NoteEndpoints(
 
     private CompletableFuture<Void> saveHeir(List<Note> notes, String removed, String heir) {
         Map<String, String> rows = notes.stream()
-                .filter(note -> note.heir == null || (note.track.equals(removed) && !note.heir.equals(heir)))
-                .collect(Collectors.toMap(Note::note, note -> Replies.JSON.writeValueAsString(note.on(removed, heir))));
+                .filter(note -> note.heir() == null || (note.track().equals(removed) && !note.heir().equals(heir)))
+                .collect(Collectors.toMap(Note::note, note -> Json.MAPPER.writeValueAsString(note.on(removed, heir))));
         List<Expected> unchanged = rows.keySet().stream()
-                .map(id -> new Expected(TABLE, id, registry.table(TABLE).getOrDefault(id, "")))
+                .map(id ->
+                        new Expected(Note.TABLE, id, registry.table(Note.TABLE).getOrDefault(id, "")))
                 .toList();
-        return rows.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, rows, Set.of(), unchanged);
+        return rows.isEmpty() ? CompletableFuture.allOf() : registry.update(Note.TABLE, rows, Set.of(), unchanged);
     }
 
     /** Those that pass a test where they now belong. */
     private CompletableFuture<List<Note>> settled(List<Note> notes, Predicate<Note> isWanted) {
         List<CompletableFuture<Note>> found = notes.stream()
-                .filter(note -> isWanted.test(note) || (note.heir != null && isWanted.test(note.on(note.heir, null))))
+                .filter(note -> isWanted.test(note) || (note.heir() != null && isWanted.test(note.on(note.heir(), null))))
                 .map(this::settled)
                 .toList();
         return CompletableFuture.allOf(found.toArray(CompletableFuture<?>[]::new))
@@ -159,7 +124,7 @@ public record NoteEndpoints(
     }
 
     private CompletableFuture<Note> settled(Note note) {
-        String heir = note.heir;
+        String heir = note.heir();
         return heir == null
                 ? CompletableFuture.completedFuture(note)
                 : trails.apply(TrackRows.parseId(heir))
@@ -172,7 +137,7 @@ public record NoteEndpoints(
     }
 
     private List<Note> current() {
-        return all().filter(note -> note.until > clock.millis())
+        return all().filter(note -> note.until() > clock.millis())
                 .sorted(Comparator.comparingLong(Note::time))
                 .toList();
     }
@@ -180,7 +145,7 @@ public record NoteEndpoints(
     private void add(RoutingContext request) {
         JsonNode body = Params.order(request, "text", "for_s");
         String text = AlertEndpoints.freeText(body, "text");
-        int forS = body.has("for_s") ? body.path("for_s").intValue(0) : USUAL_S;
+        int forS = body.has("for_s") ? body.path("for_s").intValue(0) : Note.USUAL_S;
         if (text == null || forS < 1 || forS > LONGEST_S) {
             throw new ApiException(400, "a note needs some text, and may have for_s: seconds from 1 to " + LONGEST_S);
         }
@@ -194,39 +159,32 @@ public record NoteEndpoints(
     private CompletableFuture<Note> save(RoutingContext request, Trail trail, String by, String text, int forS) {
         long nowMs = clock.millis();
         String track = TrackRows.idText(trail.track().id());
-        String id = idOf(track, by, text);
-        var note = new Note(id, track, identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
-        return change(request, Map.of(id, Replies.JSON.writeValueAsString(note)), roomFor(note))
+        String id = Note.idOf(track, by, text);
+        var note = new Note(id, track, Note.identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
+        return change(request, Map.of(id, Json.MAPPER.writeValueAsString(note)), roomFor(note))
                 .thenApply(_ -> note);
     }
 
     private CompletableFuture<Void> change(RoutingContext request, Map<String, String> puts, Set<String> removals) {
         var past = new PastNotes(registry);
-        return CompletableFuture.allOf(all().filter(old -> puts.containsKey(old.note) || removals.contains(old.note))
+        return CompletableFuture.allOf(all().filter(old -> puts.containsKey(old.note()) || removals.contains(old.note()))
                         .map(old -> past.keep(old, clock.millis()))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
                     Routes.checkBeforeChange(request);
-                    return registry.update(TABLE, puts, removals);
+                    return registry.update(Note.TABLE, puts, removals);
                 });
-    }
-
-    /** By the track on which it was written, so that one which is sent again takes its own place. */
-    public static String idOf(String track, String by, String text) {
-        return Hashing.farmHashFingerprint64()
-                .hashString(String.join("\n", track, by, text), UTF_8)
-                .toString();
     }
 
     /** One that has run out stays until its room is needed, so a wrong clock deletes none. */
     private Set<String> roomFor(Note added) {
-        Map<String, String> table = registry.table(TABLE);
-        if (table.size() < MOST || table.containsKey(added.note)) {
+        Map<String, String> table = registry.table(Note.TABLE);
+        if (table.size() < MOST || table.containsKey(added.note())) {
             return Set.of();
         }
-        return all().filter(note -> note.until <= added.time)
+        return all().filter(note -> note.until() <= added.time())
                 .min(Comparator.comparingLong(Note::until))
-                .map(note -> Set.of(note.note))
+                .map(note -> Set.of(note.note()))
                 .orElseThrow(() -> new ApiException(409, "there are " + MOST + " notes already"));
     }
 
@@ -240,7 +198,7 @@ public record NoteEndpoints(
     }
 
     private static Stream<Note> rowsIn(Registry registry) {
-        return registry.table(TABLE).values().stream().map(row -> Replies.JSON.readValue(row, Note.class));
+        return registry.table(Note.TABLE).values().stream().map(row -> Json.MAPPER.readValue(row, Note.class));
     }
 
     private CompletableFuture<Trail> trailIn(RoutingContext request) {
@@ -250,14 +208,5 @@ public record NoteEndpoints(
             throw unknown;
         }
         return trails.apply(TrackRows.parseId(id)).thenApply(trail -> trail.orElseThrow(() -> unknown));
-    }
-
-    private static boolean sharesIdentity(Trail trail) {
-        return (trail.track().last().flags(0) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0;
-    }
-
-    private static @Nullable String identityOf(Trail trail) {
-        TrackRows last = trail.track().last();
-        return Identity.text(last.identity(0), last.identityText(0));
     }
 }

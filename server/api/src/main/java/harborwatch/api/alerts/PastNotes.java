@@ -1,8 +1,7 @@
 package harborwatch.api.alerts;
 
 import com.google.common.collect.Maps;
-import harborwatch.api.alerts.NoteEndpoints.Note;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.gaps.Period;
 import java.util.Comparator;
@@ -34,10 +33,10 @@ public record PastNotes(Registry registry) {
     /** For a note that is about to be removed or replaced. */
     CompletableFuture<Void> keep(Note note, long nowMs) {
         Note ended = note.endedBy(nowMs);
-        if (ended.until() - ended.time() <= 1_000L * NoteEndpoints.USUAL_S) {
+        if (ended.until() - ended.time() <= 1_000L * Note.USUAL_S) {
             return CompletableFuture.allOf();
         }
-        var puts = new HashMap<>(Map.of(note.time() + "-" + note.note(), Replies.JSON.writeValueAsString(ended)));
+        var puts = new HashMap<>(Map.of(note.time() + "-" + note.note(), Json.MAPPER.writeValueAsString(ended)));
         Map<String, Note> notes = notes();
         if (notes.size() < MOST) {
             return registry.update(TABLE, puts, Set.of());
@@ -53,6 +52,6 @@ public record PastNotes(Registry registry) {
     private Map<String, Note> notes() {
         return Maps.transformValues(
                 Maps.filterKeys(registry.table(TABLE), key -> !key.equals(FORGOTTEN)),
-                row -> Replies.JSON.readValue(row, Note.class));
+                row -> Json.MAPPER.readValue(row, Note.class));
     }
 }

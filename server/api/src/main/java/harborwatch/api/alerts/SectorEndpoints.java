@@ -5,6 +5,7 @@ import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
@@ -57,7 +58,7 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
                 .entrySet().stream()
                         .map(row -> new Sector(
                                 row.getKey(),
-                                Replies.JSON.readTree(row.getValue()),
+                                Json.MAPPER.readTree(row.getValue()),
                                 Precondition.tagOf(row.getValue(), String::strip),
                                 holders.get(row.getKey())))
                         .toList();
@@ -79,7 +80,7 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
 
     private void draw(RoutingContext request) {
         JsonNode body = Params.jsonBody(request);
-        Params.refuseOtherKeys(body, "corners");
+        Json.refuseOtherKeys(body, "corners");
         JsonNode corners = body.path("corners");
         if (!corners.isArray()
                 || corners.size() < 3
@@ -132,7 +133,7 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
             throw new ApiException(409, "your groups let you hold only " + String.join(", ", caller.sectors()));
         }
         var holder = new Holder(caller.id(), caller.name(), clock.millis());
-        return registry.update(HOLDERS, Map.of(name, Replies.JSON.writeValueAsString(holder)), Set.of());
+        return registry.update(HOLDERS, Map.of(name, Json.MAPPER.writeValueAsString(holder)), Set.of());
     }
 
     public CompletableFuture<Void> leaveAll(Grant caller) {
@@ -162,7 +163,7 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
     }
 
     private static Holder holderIn(String row) {
-        return Replies.JSON.readValue(row, Holder.class);
+        return Json.MAPPER.readValue(row, Holder.class);
     }
 
     private static boolean isPlace(JsonNode corner) {

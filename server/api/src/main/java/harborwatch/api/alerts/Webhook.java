@@ -3,7 +3,7 @@ package harborwatch.api.alerts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
@@ -25,11 +25,11 @@ record Webhook(URI url, @Nullable String secret, long sinceMs) {
     }
 
     static Webhook decode(String json) {
-        return Replies.JSON.readValue(json, Webhook.class);
+        return Json.MAPPER.readValue(json, Webhook.class);
     }
 
     String encode() {
-        return Replies.JSON.writeValueAsString(this);
+        return Json.MAPPER.writeValueAsString(this);
     }
 
     HttpRequest requestWith(byte[] body) {

@@ -5,7 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import harborwatch.api.history.OldAlerts;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Names;
@@ -319,7 +319,7 @@ public final class WebhookSender {
         /** False if they have been rejected once more, which is no news of the receiver. */
         private boolean post(List<Alert> some, List<Period> gaps) throws IOException, InterruptedException {
             List<PublishedAlert> published = Lists.transform(some, json::published);
-            byte[] body = Replies.JSON.writeValueAsBytes(
+            byte[] body = Json.MAPPER.writeValueAsBytes(
                     gaps.isEmpty() ? Map.of("alerts", published) : Map.of("alerts", published, "gaps", gaps));
             // Its body is not waited for, since it could be endless.
             HttpResponse<InputStream> reply =

@@ -2,6 +2,7 @@ package harborwatch.api.cluster;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -46,7 +47,7 @@ public final class ClusterEndpoints implements Endpoints {
                         request,
                         surveys,
                         "application/json",
-                        () -> CellLoads.survey(cluster).thenApplyAsync(Replies.JSON::writeValueAsBytes)));
+                        () -> CellLoads.survey(cluster).thenApplyAsync(Json.MAPPER::writeValueAsBytes)));
     }
 
     private ClientRoutes clientRoutes() {

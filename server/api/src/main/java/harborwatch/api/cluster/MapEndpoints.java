@@ -2,6 +2,7 @@ package harborwatch.api.cluster;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.FormatException;
@@ -18,16 +19,16 @@ public final class MapEndpoints implements Endpoints {
 
     public MapEndpoints(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution)
             throws IOException {
-        ObjectNode map = Replies.JSON.createObjectNode().putNull("geojson");
+        ObjectNode map = Json.MAPPER.createObjectNode().putNull("geojson");
         map.put("tiles", tiles.orElse(null)).put("attribution", attribution.orElse(null));
         if (geojson.isPresent()) {
             try {
-                map.set("geojson", Replies.JSON.readTree(Files.readAllBytes(geojson.get())));
+                map.set("geojson", Json.MAPPER.readTree(Files.readAllBytes(geojson.get())));
             } catch (JacksonException e) {
                 throw new FormatException("map.geojson: " + geojson.get() + " is not JSON: " + e.getOriginalMessage());
             }
         }
-        reply = Replies.JSON.writeValueAsBytes(map);
+        reply = Json.MAPPER.writeValueAsBytes(map);
     }
 
     @Override

@@ -2,10 +2,9 @@ package harborwatch.api.history;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
-import harborwatch.api.alerts.NoteEndpoints;
-import harborwatch.api.alerts.NoteEndpoints.Note;
+import harborwatch.api.alerts.Note;
 import harborwatch.api.http.Deed;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.PublishedAlert;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -78,7 +77,7 @@ final class Actions {
                 .flatMap(this::in)
                 .filter(done -> done.track == null
                         || done.text == null
-                        || !keptIds.contains(NoteEndpoints.idOf(done.track, done.by, done.text)));
+                        || !keptIds.contains(Note.idOf(done.track, done.by, done.text)));
         Map<String, List<PublishedAlert>> merged =
                 alerts.stream().collect(Collectors.groupingBy(alert -> Strings.nullToEmpty(alert.into())));
         return Streams.concat(
@@ -107,7 +106,7 @@ final class Actions {
     }
 
     static boolean noteLasts(Deed deed, long until) {
-        return deed.time() + 1_000L * bodyOf(deed).path("for_s").intValue(NoteEndpoints.USUAL_S) >= until;
+        return deed.time() + 1_000L * bodyOf(deed).path("for_s").intValue(Note.USUAL_S) >= until;
     }
 
     private Stream<Action> in(Deed deed) {
@@ -181,9 +180,9 @@ final class Actions {
     /** The log has only the start of a long one. */
     private static JsonNode bodyOf(Deed deed) {
         try {
-            return Replies.JSON.readTree(Strings.nullToEmpty(deed.body()));
+            return Json.MAPPER.readTree(Strings.nullToEmpty(deed.body()));
         } catch (JacksonException _) {
-            return Replies.JSON.missingNode();
+            return Json.MAPPER.missingNode();
         }
     }
 

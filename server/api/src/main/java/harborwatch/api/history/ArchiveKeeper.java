@@ -1,7 +1,5 @@
 package harborwatch.api.history;
 
-import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
 import harborwatch.history.History;
@@ -22,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins a node's {@link Archiver} to the cluster's alerts and holds, and gives it a thread. */
-public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoCloseable {
+public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
     public static final long REVIEW_EVERY_MS = 10_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveKeeper.class);
@@ -60,11 +58,6 @@ public final class ArchiveKeeper implements Archiver.Sources, Endpoints, AutoClo
     /** The highest {@link Archiver#shardsBegun} that any node has noted for an archive. */
     public static int shardsBegun(Registry registry, String url) {
         return Integer.parseInt(registry.table(SHARDS_BEGUN).getOrDefault(url, "0"));
-    }
-
-    @Override
-    public void addTo(Routes routes) {
-        new HoldEndpoints(holds, history.archiver().isPresent(), clock).addTo(routes);
     }
 
     public void start() {

@@ -7,6 +7,8 @@ import harborwatch.api.alerts.AlertBackup;
 import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.HeavyReads;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -167,7 +169,7 @@ public final class BackupEndpoints implements Endpoints {
                             (_, item) -> new BackupItem(item.id(), item.version(), item.parts(), overflownUntil));
                     tables.forEach((table, item) -> (table.isLaterThan(level) ? laterItems : items).add(item));
                     bundles.forEach(bundle -> laterItems.add(new BackupItem(bundle.name(), BackupItem.FINAL, 1, 0)));
-                    return Replies.JSON.writeValueAsBytes(new Listing(
+                    return Json.MAPPER.writeValueAsBytes(new Listing(
                             cluster,
                             now,
                             stored.completeFrom(),
@@ -352,7 +354,7 @@ public final class BackupEndpoints implements Endpoints {
 
     private CompletableFuture<Map<String, String>> rowsOf(BackupTable table) {
         return switch (table) {
-            case ALERTS -> alerts.table(Replies.SPARE_TIME);
+            case ALERTS -> alerts.table(HeavyReads.POOL);
             case ENDINGS -> alerts.endings();
             case TOKENS -> CompletableFuture.completedFuture(tokens.encodeAll());
             default -> CompletableFuture.completedFuture(registry.table(table.table));

@@ -1,6 +1,6 @@
 package harborwatch.api.history;
 
-import harborwatch.api.alerts.NoteEndpoints;
+import harborwatch.api.alerts.Note;
 import harborwatch.api.alerts.PastNotes;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.control.registry.Tables;
@@ -17,7 +17,7 @@ public enum BackupTable {
     TOKENS(Tables.TOKENS, Levels.FIRST),
     ALERTS("alerts", Levels.FIRST),
     SECTORS(SectorEndpoints.TABLE, Levels.SECOND),
-    NOTES(NoteEndpoints.TABLE, Levels.SECOND),
+    NOTES(Note.TABLE, Levels.SECOND),
     ORDERS(Tables.ORDERS, Levels.SECOND),
     AUDIT(Tables.AUDIT, Levels.THIRD),
     AUDIT_DROPPED("audit-dropped", Levels.THIRD),

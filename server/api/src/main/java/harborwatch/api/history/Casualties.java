@@ -79,7 +79,7 @@ record Casualties(History history) implements DistressHolds.Trails {
                     Identity.keyOf(identity),
                     "",
                     Bbox.WORLD,
-                    ObservationEndpoints.MAX_LINES,
+                    ObservationQuery.MAX_LINES,
                     true);
             ObservationPage.forEach(query, read, found -> {
                 Observations rows = found.rows();

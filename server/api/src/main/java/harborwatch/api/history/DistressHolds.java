@@ -5,7 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
@@ -82,7 +82,7 @@ final class DistressHolds {
                                     .filter(plan.changed()::containsKey)
                                     .collect(Collectors.toMap(
                                             id -> id,
-                                            id -> Replies.JSON.writeValueAsString(
+                                            id -> Json.MAPPER.writeValueAsString(
                                                     plan.changed().get(id)))),
                             ids.stream().filter(removals::contains).collect(Collectors.toSet()),
                             ids.stream()

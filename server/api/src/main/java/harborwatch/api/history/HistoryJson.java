@@ -3,7 +3,7 @@ package harborwatch.api.history;
 import static harborwatch.model.JsonBytes.literal;
 
 import com.google.common.collect.Iterables;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
 import harborwatch.history.Crossing;
@@ -55,9 +55,9 @@ final class HistoryJson {
         openTrack(out, trail.track(), Long.MAX_VALUE);
         List<String> mergedFrom =
                 trail.mergedFrom().stream().map(TrackRows::idText).toList();
-        out.put(literal(",\"merged_from\":")).put(Replies.JSON.writeValueAsBytes(mergedFrom));
+        out.put(literal(",\"merged_from\":")).put(Json.MAPPER.writeValueAsBytes(mergedFrom));
         out.put(literal(",\"sensors\":"))
-                .put(Replies.JSON.writeValueAsBytes(trail.track().sensors()));
+                .put(Json.MAPPER.writeValueAsBytes(trail.track().sensors()));
         writeIdentities(out, trail.track().points());
         writePoints(out.put(literal(",\"trail\":")), trail.track().points());
         return out.put('}').take();
@@ -67,10 +67,10 @@ final class HistoryJson {
         var out = new JsonBytes();
         out.put(literal("{\"oldest\":")).putNumber(playback.oldest());
         if (playback.gaps().size() > 1) {
-            out.put(literal(",\"gaps\":")).put(Replies.JSON.writeValueAsBytes(playback.gaps()));
+            out.put(literal(",\"gaps\":")).put(Json.MAPPER.writeValueAsBytes(playback.gaps()));
         }
         if (!playback.frozen().isEmpty()) {
-            out.put(literal(",\"frozen\":")).put(Replies.JSON.writeValueAsBytes(playback.frozen()));
+            out.put(literal(",\"frozen\":")).put(Json.MAPPER.writeValueAsBytes(playback.frozen()));
         }
         out.put(literal(",\"newest\":")).putNumber(playback.newest());
         out.put(literal(",\"from\":")).putNumber(from);
@@ -135,7 +135,7 @@ final class HistoryJson {
                 })
                 .toList();
         if (!former.isEmpty()) {
-            out.put(literal(",\"former_names\":")).put(Replies.JSON.writeValueAsBytes(former));
+            out.put(literal(",\"former_names\":")).put(Json.MAPPER.writeValueAsBytes(former));
         }
     }
 
@@ -150,7 +150,7 @@ final class HistoryJson {
             }
             previous = identity;
         }
-        out.put(IDENTITIES).put(Replies.JSON.writeValueAsBytes(spells));
+        out.put(IDENTITIES).put(Json.MAPPER.writeValueAsBytes(spells));
     }
 
     private static void writeCrossings(JsonBytes out, List<Crossing> crossings) {
@@ -199,7 +199,7 @@ final class HistoryJson {
             List<Signal> signals = spells.stream()
                     .map(spell -> new Signal(spell.emergency().label(), spell.from(), spell.to()))
                     .toList();
-            out.put(literal(",\"emergencies\":")).put(Replies.JSON.writeValueAsBytes(signals));
+            out.put(literal(",\"emergencies\":")).put(Json.MAPPER.writeValueAsBytes(signals));
         }
     }
 

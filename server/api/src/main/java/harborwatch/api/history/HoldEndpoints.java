@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** Lists, places and releases {@link Holds}. */
-record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) implements Endpoints {
+public record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock) implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(HoldEndpoints.class);
     private static final int MOST_BODY_BYTES = 4 << 10;
     private static final long LAST_TIME = 999_999_999_999_999L;

@@ -1,6 +1,7 @@
 package harborwatch.api.history;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.HeavyReads;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
@@ -94,7 +95,7 @@ public record Holds(Registry registry) {
                                         .reversed()
                                         .thenComparing(Hold::id))
                                 .toList(),
-                        Replies.SPARE_TIME);
+                        HeavyReads.POOL);
     }
 
     boolean hasRoomFor(String id) {
@@ -115,7 +116,7 @@ public record Holds(Registry registry) {
     }
 
     CompletableFuture<Void> put(Hold hold) {
-        return registry.update(TABLE, Map.of(hold.id, Replies.JSON.writeValueAsString(hold)), Set.of());
+        return registry.update(TABLE, Map.of(hold.id, Json.MAPPER.writeValueAsString(hold)), Set.of());
     }
 
     /** Call it once this node's copy is current. */
@@ -131,6 +132,6 @@ public record Holds(Registry registry) {
     }
 
     static Hold read(String row) {
-        return Replies.JSON.readValue(row, Hold.class);
+        return Json.MAPPER.readValue(row, Hold.class);
     }
 }

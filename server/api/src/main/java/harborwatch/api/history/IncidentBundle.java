@@ -6,11 +6,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.Resources;
-import harborwatch.api.alerts.NoteEndpoints;
-import harborwatch.api.alerts.NoteEndpoints.Note;
+import harborwatch.api.alerts.Note;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.history.Chunk;
 import harborwatch.history.Playback;
@@ -181,7 +180,7 @@ public final class IncidentBundle {
         // A shelving or a note from before the period can last into it.
         long shelvedFrom = span.from() - 1_000L * AlertCommand.LONGEST_SHELVING_S;
         Entered entered = source.entered(
-                new Period(Math.max(0, span.from() - 1_000L * NoteEndpoints.USUAL_S), span.to()),
+                new Period(Math.max(0, span.from() - 1_000L * Note.USUAL_S), span.to()),
                 deed -> Actions.notedTrack(deed).isPresent()
                         ? Actions.noteLasts(deed, span.from())
                         : deed.time() >= shelvedFrom && wanted.concerns(deed));
@@ -246,7 +245,7 @@ public final class IncidentBundle {
         add(
                 zip,
                 ABOUT,
-                out -> out.write(Replies.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(about)));
+                out -> out.write(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(about)));
         add(zip, "play.html", out -> writePlayer(out, about));
         zip.putNextEntry(new ZipEntry(CHECKSUMS));
         zip.write(checksums.toString().getBytes(UTF_8));
@@ -310,7 +309,7 @@ public final class IncidentBundle {
                 Identity.NONE,
                 "",
                 extent.box(),
-                ObservationEndpoints.MAX_LINES);
+                ObservationQuery.MAX_LINES);
     }
 
     private List<Period> within(List<Period> gaps) {
@@ -341,9 +340,9 @@ public final class IncidentBundle {
                 .getBytes(UTF_8));
         for (byte[] json : Iterables.concat(
                 List.of(
-                        Replies.JSON.writeValueAsBytes(about),
-                        Replies.JSON.writeValueAsBytes(alerts),
-                        Replies.JSON.writeValueAsBytes(actions)),
+                        Json.MAPPER.writeValueAsBytes(about),
+                        Json.MAPPER.writeValueAsBytes(alerts),
+                        Json.MAPPER.writeValueAsBytes(actions)),
                 trails)) {
             out.write("<script type=text/plain>".getBytes(UTF_8));
             out.write(Base64.getEncoder().encode(json));
@@ -366,7 +365,7 @@ public final class IncidentBundle {
     }
 
     private static void writeJsonLines(OutputStream out, Stream<?> values) throws IOException {
-        writeLines(out, values.map(Replies.JSON::writeValueAsBytes).toList());
+        writeLines(out, values.map(Json.MAPPER::writeValueAsBytes).toList());
     }
 
     private static void writeLines(OutputStream out, List<byte[]> lines) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads saved observations back. */
 public final class ObservationEndpoints implements Endpoints {
-    /** About 10 MB. */
-    public static final int MAX_LINES = 50_000;
 
     private static final List<String> PARAMETERS = List.of("from", "to", "after", "track", "identity", "sensor");
     private static final int READS_AT_ONCE = 16;
@@ -59,7 +58,7 @@ public final class ObservationEndpoints implements Endpoints {
                                 .iterator(),
                         request.queryParams()::get),
                 Params.bbox(request),
-                (int) Params.number(request, "limit", 1, MAX_LINES, MAX_LINES));
+                (int) Params.number(request, "limit", 1, ObservationQuery.MAX_LINES, ObservationQuery.MAX_LINES));
         Replies.bounded(
                 request,
                 reads,
@@ -104,7 +103,7 @@ public final class ObservationEndpoints implements Endpoints {
     private static byte[] lines(ObservationPage page, ObservationQuery query) {
         JsonBytes out = ObservationJson.lines(page.found(), 0, page.found().size());
         boolean cut = page.through().compareTo(query.through()) < 0;
-        out.put(Replies.JSON.writeValueAsBytes(new LastLine(
+        out.put(Json.MAPPER.writeValueAsBytes(new LastLine(
                 page.oldest(),
                 page.gaps().size() > 1 ? page.gaps() : null,
                 cut ? page.through().text() : null)));

@@ -2,7 +2,7 @@ package harborwatch.api.history;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.overflow.Bundle;
 import harborwatch.api.overflow.Overflow;
 import harborwatch.control.registry.Registry;
@@ -141,13 +141,13 @@ public final class OldAlerts {
 
     /** The row by which a restored cluster knows that it lacks some alerts of a period. */
     public static Map<String, String> rowOfLost(Period period) {
-        return Map.of(LOST + "-" + period.from() + "-" + period.to(), Replies.JSON.writeValueAsString(period));
+        return Map.of(LOST + "-" + period.from() + "-" + period.to(), Json.MAPPER.writeValueAsString(period));
     }
 
     /** Given another cluster's, whose archive a restored one does not have. */
     static Map<String, String> restoredRows(Map<String, String> rows) {
         var lost = new HashMap<String, String>();
-        rows.values().forEach(row -> lost.putAll(rowOfLost(Replies.JSON.readValue(row, Period.class))));
+        rows.values().forEach(row -> lost.putAll(rowOfLost(Json.MAPPER.readValue(row, Period.class))));
         return lost;
     }
 
@@ -274,11 +274,11 @@ public final class OldAlerts {
         var unchanged = new Registry.Expected(TABLE, fate, registry.table(TABLE).get(fate));
         Period whole =
                 Stream.concat(periodOf(fate), spans).reduce(Period::spanning).orElseThrow();
-        registry.update(TABLE, Map.of(fate, Replies.JSON.writeValueAsString(whole)), Set.of(), List.of(unchanged))
+        registry.update(TABLE, Map.of(fate, Json.MAPPER.writeValueAsString(whole)), Set.of(), List.of(unchanged))
                 .join();
     }
 
     private Stream<Period> periodOf(String fate) {
-        return Stream.ofNullable(registry.table(TABLE).get(fate)).map(row -> Replies.JSON.readValue(row, Period.class));
+        return Stream.ofNullable(registry.table(TABLE).get(fate)).map(row -> Json.MAPPER.readValue(row, Period.class));
     }
 }

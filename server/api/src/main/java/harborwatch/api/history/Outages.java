@@ -1,6 +1,6 @@
 package harborwatch.api.history;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.gaps.Period;
 import java.util.List;
@@ -15,7 +15,7 @@ public record Outages(Registry registry) {
     static final String TABLE = "outages";
 
     public Stream<Period> all() {
-        return registry.table(TABLE).values().stream().map(row -> Replies.JSON.readValue(row, Period.class));
+        return registry.table(TABLE).values().stream().map(row -> Json.MAPPER.readValue(row, Period.class));
     }
 
     /** Given all that this node knows of, so a call that fails needs no repeat. It does not block. */
@@ -23,8 +23,8 @@ public record Outages(Registry registry) {
         Map<String, String> news = known.stream()
                 .filter(outage -> all().noneMatch(noted -> noted.encloses(outage)))
                 .distinct()
-                .collect(Collectors.toMap(
-                        outage -> outage.from() + "-" + outage.to(), Replies.JSON::writeValueAsString));
+                .collect(
+                        Collectors.toMap(outage -> outage.from() + "-" + outage.to(), Json.MAPPER::writeValueAsString));
         if (!news.isEmpty()) {
             var _ = registry.update(TABLE, news, Set.of());
         }

@@ -79,9 +79,9 @@ final class Audit {
         String line = "history-access token=%s name=%s from=%s request=%s"
                 .formatted(
                         caller.id(),
-                        Replies.JSON.writeValueAsString(caller.name()),
+                        Json.MAPPER.writeValueAsString(caller.name()),
                         request.remoteAddress().hostAddress(),
-                        Replies.JSON.writeValueAsString(DeedText.lineOf(request)));
+                        Json.MAPPER.writeValueAsString(DeedText.lineOf(request)));
         if (!request.method().equals(HttpMethod.GET) || recent.putIfAbsent(line, true) == null) {
             LOG.info("{}", line);
         }

@@ -57,8 +57,8 @@ final class DeedText {
                 HARMLESS_KEYS.getOrDefault(request.currentRoute().getPath(), HARMLESS_ELSEWHERE);
         byte[] body = request.get(Routes.BODY, new byte[0]);
         var text = new StringWriter();
-        try (JsonParser in = Replies.JSON.createParser(body);
-                JsonGenerator out = Replies.JSON.createGenerator(text)) {
+        try (JsonParser in = Json.MAPPER.createParser(body);
+                JsonGenerator out = Json.MAPPER.createGenerator(text)) {
             if (in.nextToken() != JsonToken.START_OBJECT) {
                 return null;
             }

@@ -26,7 +26,7 @@ final class OpenApi {
     private OpenApi() {}
 
     static byte[] describe(List<Route> routes) {
-        ObjectNode document = Replies.JSON.createObjectNode();
+        ObjectNode document = Json.MAPPER.createObjectNode();
         for (String part : PARTS) {
             try (InputStream in = OpenApi.class.getResourceAsStream("/harborwatch/api/openapi/" + part + ".yaml")) {
                 YAMLMapper.shared().readerForUpdating(document).readValue(in);
@@ -45,6 +45,6 @@ final class OpenApi {
                         .forEach(role -> security.addObject().putArray("token").add(role.label()));
             }
         }
-        return Replies.JSON.writeValueAsBytes(document);
+        return Json.MAPPER.writeValueAsBytes(document);
     }
 }

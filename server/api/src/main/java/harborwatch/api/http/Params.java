@@ -15,7 +15,7 @@ import tools.jackson.databind.ObjectReader;
 
 /** Reads a request's parameters. A bad one ends the request with status 400 and a message that names it. */
 public final class Params {
-    private static final ObjectReader BODIES = Replies.JSON.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+    private static final ObjectReader BODIES = Json.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
     private Params() {}
 
@@ -80,21 +80,10 @@ public final class Params {
      */
     public static JsonNode order(RoutingContext request, String... keys) {
         byte[] bytes = request.get(Routes.BODY, new byte[0]);
-        JsonNode body = keys.length == 0 && bytes.length == 0 ? Replies.JSON.createObjectNode() : jsonBody(request);
-        refuseOtherKeys(body, keys);
+        JsonNode body = keys.length == 0 && bytes.length == 0 ? Json.MAPPER.createObjectNode() : jsonBody(request);
+        Json.refuseOtherKeys(body, keys);
         refuseParameters(request);
         return body;
-    }
-
-    public static void refuseOtherKeys(JsonNode body, String... keys) {
-        for (String key : body.propertyNames()) {
-            if (!List.of(keys).contains(key)) {
-                throw new ApiException(
-                        400,
-                        "unknown key \"%s\"; this request takes %s"
-                                .formatted(key, keys.length == 0 ? "none" : String.join(", ", keys)));
-            }
-        }
     }
 
     public static void refuseParameters(RoutingContext request, String... known) {

@@ -1,6 +1,5 @@
 package harborwatch.api.http;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import harborwatch.control.Refusal;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.model.FormatException;
@@ -22,7 +21,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,22 +29,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Ends requests. */
 public final class Replies {
-    /** Writes a record's {@code lagMs} as {@code lag_ms}, and leaves nulls out. */
-    public static final JsonMapper JSON = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .changeDefaultPropertyInclusion(value -> value.withValueInclusion(JsonInclude.Include.NON_NULL))
-            .build();
-
-    /** For making long replies, off the event loops that take observations. */
-    public static final Executor SPARE_TIME = SpareTime.pool("replies-");
-
-    /** The same threads, for work of which one token can have much waiting. */
-    public static final Turns IN_TURN = new Turns(SPARE_TIME);
+    /** The threads of {@link HeavyReads}, for work of which one token can have much waiting. */
+    public static final Turns IN_TURN = new Turns(HeavyReads.POOL);
 
     private static final long PATIENCE_MS = 10_000;
     private static final int SLICE_BYTES = 64 << 10;
@@ -58,7 +45,7 @@ public final class Replies {
     private Replies() {}
 
     public static void json(RoutingContext request, Object value) {
-        bytes(request, "application/json", JSON.writeValueAsBytes(value));
+        bytes(request, "application/json", Json.MAPPER.writeValueAsBytes(value));
     }
 
     /** The body must not change. It counts toward the node's memory for clients until it has been read. */
@@ -181,7 +168,7 @@ public final class Replies {
 
     /** Makes the reply to a read of the past, or refuses it with 429 if the node has no time to begin. */
     public static CompletableFuture<byte[]> inSpareTime(Supplier<byte[]> body) {
-        return SpareTime.beginWithin(PATIENCE_MS, SPARE_TIME, body);
+        return SpareTime.beginWithin(PATIENCE_MS, HeavyReads.POOL, body);
     }
 
     /** Makes a large reply if there is a permit. Sending it needs none, so a slow reader keeps nobody waiting. */
@@ -216,7 +203,7 @@ public final class Replies {
             case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
             default -> {}
         }
-        byte[] body = JSON.writeValueAsBytes(Map.of("error", String.valueOf(error.getMessage())));
+        byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("error", String.valueOf(error.getMessage())));
         response.setStatusCode(error.status())
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")

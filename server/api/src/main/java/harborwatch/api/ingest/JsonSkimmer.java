@@ -2,7 +2,7 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.ObservationLines;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +128,7 @@ final class JsonSkimmer implements LineEnds.Listener {
             return new String(bytes, from + 1, to - from - 2, UTF_8);
         }
         try {
-            return Replies.JSON.readValue(bytes, from, to - from, String.class);
+            return Json.MAPPER.readValue(bytes, from, to - from, String.class);
         } catch (JacksonException _) {
             return null;
         }

@@ -6,6 +6,7 @@ import harborwatch.api.access.Access;
 import harborwatch.api.access.Grant;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -102,7 +103,7 @@ public record LatePositionEndpoint(
 
     private static ObjectNode replyTo(Submission lines, SortedSet<Integer> left) {
         var verdicts = new Verdicts(lines.saved() - left.size(), lines.refusals(), Map.of());
-        var reply = (ObjectNode) Replies.JSON.readTree(verdicts.toReply());
+        var reply = (ObjectNode) Json.MAPPER.readTree(verdicts.toReply());
         left.forEach(row -> reply.withArrayProperty("again").add(lines.lineOf(row)));
         return reply;
     }

@@ -8,6 +8,7 @@ import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -83,7 +84,7 @@ public final class AuditLog implements Endpoints {
 
     /** Completes once the deed is saved, or else in this node's log and on its disk. */
     synchronized CompletableFuture<Void> add(Deed deed) {
-        var unsaved = new Unsaved(Replies.JSON.writeValueAsString(deed), new CompletableFuture<>());
+        var unsaved = new Unsaved(Json.MAPPER.writeValueAsString(deed), new CompletableFuture<>());
         boolean isStuck = waiting.values().stream().limit(1).anyMatch(oldest -> oldest.isSavedInTime.isDone());
         boolean hasRoom = waiting.size() < MOST_WAITING || waiting.containsKey(deed.id());
         if (isStuck || !hasRoom) {

@@ -3,7 +3,7 @@ package harborwatch.api.people;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Params;
+import harborwatch.api.http.Json;
 import harborwatch.model.Bbox;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +18,7 @@ record Group(String group, Role role, Bbox area, List<String> sectors) {
     private static final List<Role> LOWEST_FIRST = List.of(Role.PARTNER, Role.OFFICER, Role.SUPERVISOR, Role.ADMIN);
 
     static Group of(JsonNode entry) {
-        Params.refuseOtherKeys(entry, "group", "role", "area", "sectors");
+        Json.refuseOtherKeys(entry, "group", "role", "area", "sectors");
         Role role = Role.parse(entry.path("role").stringValue(""));
         if (!entry.path("group").isString() || !LOWEST_FIRST.contains(role)) {
             throw new ApiException(

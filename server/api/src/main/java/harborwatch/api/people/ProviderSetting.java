@@ -1,8 +1,6 @@
 package harborwatch.api.people;
 
 import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Params;
-import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +29,7 @@ record ProviderSetting(
     private static final int RAREST_CHECK_S = 3600;
 
     /** It has no metadata yet. */
-    static ProviderSetting of(RoutingContext request) {
-        JsonNode body = Params.order(
-                request,
-                "issuer",
-                "client_id",
-                "client_secret",
-                "ca_pem",
-                "scope",
-                "groups_claim",
-                "check_every_s",
-                "groups");
+    static ProviderSetting of(JsonNode body) {
         int checkEveryS = body.has("check_every_s") ? body.path("check_every_s").intValue(0) : USUAL_CHECK_S;
         if (checkEveryS < 1 || checkEveryS > RAREST_CHECK_S) {
             throw new ApiException(400, "check_every_s must be a whole number from 1 to " + RAREST_CHECK_S);

@@ -10,7 +10,7 @@ import com.google.common.collect.Multiset;
 import harborwatch.api.history.Outages;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Deed;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.overflow.Bundle;
 import harborwatch.api.overflow.Overflow;
 import harborwatch.control.registry.Registry;
@@ -194,7 +194,7 @@ public final class SavedDeeds {
 
     private static Shelved shelvedOn(long day, Map<String, String> table) {
         String row = table.get(Long.toString(day));
-        return row == null ? new Shelved(0, 0) : Replies.JSON.readValue(row, Shelved.class);
+        return row == null ? new Shelved(0, 0) : Json.MAPPER.readValue(row, Shelved.class);
     }
 
     /** The archive is given deeds long before the share is full, so that a new one seldom waits for it. */
@@ -335,7 +335,7 @@ public final class SavedDeeds {
         var span = new Period(timeOf(rows.firstKey()), timeOf(rows.lastKey()));
         int objects = before.objects + (shelf.add(span, List.copyOf(rows.values())) ? 1 : 0);
         var after = new Shelved(Math.max(objects, shelf.objectsOf(day).size()), Math.max(before.until, span.to()));
-        registry.update(SHELVED, Map.of(Long.toString(day), Replies.JSON.writeValueAsString(after)), Set.of())
+        registry.update(SHELVED, Map.of(Long.toString(day), Json.MAPPER.writeValueAsString(after)), Set.of())
                 .join();
         remove(rows);
     }
@@ -365,7 +365,7 @@ public final class SavedDeeds {
     }
 
     private static Deed deedIn(String row) {
-        return Replies.JSON.readValue(row, Deed.class);
+        return Json.MAPPER.readValue(row, Deed.class);
     }
 
     private static Period momentOf(String row) {

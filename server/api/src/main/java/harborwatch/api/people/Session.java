@@ -1,6 +1,6 @@
 package harborwatch.api.people;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +31,11 @@ record Session(
     record Start(URI page, long leap) {}
 
     static Session decode(String row) {
-        return Replies.JSON.readValue(row, Session.class);
+        return Json.MAPPER.readValue(row, Session.class);
     }
 
     String encode() {
-        return Replies.JSON.writeValueAsString(this);
+        return Json.MAPPER.writeValueAsString(this);
     }
 
     Session with(String token, @Nullable Claim held) {

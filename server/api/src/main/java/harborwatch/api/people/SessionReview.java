@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Role;
 import harborwatch.api.access.Tokens;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
@@ -145,13 +145,13 @@ public final class SessionReview implements AutoCloseable {
             LOG.warn(
                     "sessions-unchecked count={} cause={}",
                     failures.size(),
-                    Replies.JSON.writeValueAsString(failures.getFirst()));
+                    Json.MAPPER.writeValueAsString(failures.getFirst()));
         }
     }
 
     private void saveWhatTheLastRunLeft() {
         unsaved.some(Integer.MAX_VALUE).forEach((hash, row) -> {
-            Rotation rotation = Replies.JSON.readValue(row, Rotation.class);
+            Rotation rotation = Json.MAPPER.readValue(row, Rotation.class);
             amend(hash, now -> now.refreshToken().equals(rotation.spent) ? now.with(rotation.next, null) : now);
             unsaved.remove(hash);
         });
@@ -249,7 +249,7 @@ public final class SessionReview implements AutoCloseable {
         String next = Objects.requireNonNullElse(word.refreshToken(), spent);
         if (!next.equals(spent)) {
             // The controller may have stopped, and this node be about to.
-            unsaved.put(grant.hash(), Replies.JSON.writeValueAsString(new Rotation(spent, next)));
+            unsaved.put(grant.hash(), Json.MAPPER.writeValueAsString(new Rotation(spent, next)));
             amend(grant.hash(), now -> now.refreshToken().equals(spent) ? now.with(next, now.claim()) : now);
             unsaved.remove(grant.hash());
         }

@@ -7,7 +7,7 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Grant;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
@@ -60,7 +60,7 @@ public final class Sessions {
             .build(new CacheLoader<>() {
                 @Override
                 public Provider load(String row) throws IOException {
-                    return new Provider(Replies.JSON.readValue(row, ProviderSetting.class));
+                    return new Provider(Json.MAPPER.readValue(row, ProviderSetting.class));
                 }
             });
 
@@ -111,7 +111,7 @@ public final class Sessions {
     CompletableFuture<Void> setProvider(ProviderSetting named) {
         return CompletableFuture.supplyAsync(() -> discover(named), WAITING)
                 .thenCompose(setting ->
-                        registry.update(SETTING, Map.of(PROVIDER, Replies.JSON.writeValueAsString(setting)), Set.of()));
+                        registry.update(SETTING, Map.of(PROVIDER, Json.MAPPER.writeValueAsString(setting)), Set.of()));
     }
 
     CompletableFuture<Void> removeProvider() {
@@ -158,7 +158,7 @@ public final class Sessions {
             LOG.warn(
                     "sign-in-failed provider=\"{}\" cause={}",
                     provider.setting(),
-                    Replies.JSON.writeValueAsString(e.toString()));
+                    Json.MAPPER.writeValueAsString(e.toString()));
             throw new ApiException(424, "the provider gave no usable answer; the node's log has the cause");
         }
     }

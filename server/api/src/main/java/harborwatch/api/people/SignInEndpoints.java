@@ -106,7 +106,17 @@ public final class SignInEndpoints implements Endpoints {
         if (!isAllowed.getAsBoolean()) {
             throw new ApiException(409, "sign-in needs the upgrade to be finalized");
         }
-        Replies.when(request, sessions.setProvider(ProviderSetting.of(request)), _ -> showProvider(request));
+        JsonNode body = Params.order(
+                request,
+                "issuer",
+                "client_id",
+                "client_secret",
+                "ca_pem",
+                "scope",
+                "groups_claim",
+                "check_every_s",
+                "groups");
+        Replies.when(request, sessions.setProvider(ProviderSetting.of(body)), _ -> showProvider(request));
     }
 
     private void signIn(RoutingContext request, Routes routes) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
@@ -51,7 +51,7 @@ public record LastKnown(Registry registry, InstantSource clock) {
         }
 
         static Position decode(String row) {
-            return Replies.JSON.readValue(row, Position.class);
+            return Json.MAPPER.readValue(row, Position.class);
         }
     }
 
@@ -110,7 +110,7 @@ public record LastKnown(Registry registry, InstantSource clock) {
         for (Map.Entry<String, Position> entry : positions) {
             String before = table.get(entry.getKey());
             if (before == null || Position.decode(before).time < entry.getValue().time) {
-                puts.put(entry.getKey(), Replies.JSON.writeValueAsString(entry.getValue()));
+                puts.put(entry.getKey(), Json.MAPPER.writeValueAsString(entry.getValue()));
                 expected.add(new Registry.Expected(TABLE, entry.getKey(), before));
             }
         }

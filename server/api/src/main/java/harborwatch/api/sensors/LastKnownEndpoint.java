@@ -2,6 +2,7 @@ package harborwatch.api.sensors;
 
 import harborwatch.api.access.Access;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.HeavyReads;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -45,7 +46,7 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
                                                     .within(Routes.caller(request)
                                                             .area()),
                                             true)
-                                    .thenAcceptAsync(live -> dropTracked(known, live.rows()), Replies.SPARE_TIME),
+                                    .thenAcceptAsync(live -> dropTracked(known, live.rows()), HeavyReads.POOL),
                             _ -> reply(request, known));
                 }
             });

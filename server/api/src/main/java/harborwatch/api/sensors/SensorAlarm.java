@@ -8,7 +8,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Tells the alerts which sensors are dead. Thread-safe. */
-final class SensorAlarm {
+public final class SensorAlarm {
+    /** How often the sensors must be reviewed. */
+    public static final long WATCH_MS = 5_000;
+
     /** In a storm, sound feeds fall silent for up to 40 s. */
     static final long DEAD_AFTER_MS = 45_000;
 
@@ -22,7 +25,7 @@ final class SensorAlarm {
 
     /** Call it regularly on every node. After an outage or a leap of the clock, all sensors seem to have been silent. */
     synchronized void noteListening(long nowMs) {
-        listeningSinceMs = Math.abs(nowMs - listenedMs) > 3 * SensorEndpoints.WATCH_MS ? nowMs : listeningSinceMs;
+        listeningSinceMs = Math.abs(nowMs - listenedMs) > 3 * WATCH_MS ? nowMs : listeningSinceMs;
         listenedMs = nowMs;
     }
 

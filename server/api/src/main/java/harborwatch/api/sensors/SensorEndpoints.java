@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -37,8 +38,6 @@ import tools.jackson.databind.JsonNode;
 
 /** {@code /v1/sensors}: every node's ledger and every worker's estimates, added up and held against each sensor's habits. */
 public final class SensorEndpoints implements Endpoints {
-    /** How often {@link #watch} must be called. */
-    public static final long WATCH_MS = 5_000;
 
     private static final String CHANNEL = "sensors";
     private static final String MUTED = "muted-sensors";
@@ -139,7 +138,7 @@ public final class SensorEndpoints implements Endpoints {
                         reply -> Replies.after(
                                 request,
                                 Replies.IN_TURN,
-                                () -> Replies.JSON.writeValueAsBytes(reply),
+                                () -> Json.MAPPER.writeValueAsBytes(reply),
                                 json -> Replies.bytes(request, "application/json", json))));
         routes.post("/v1/sensors", Access.MANAGE, this::change);
     }

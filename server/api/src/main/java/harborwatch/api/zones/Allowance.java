@@ -2,7 +2,7 @@ package harborwatch.api.zones;
 
 import com.google.common.cache.CacheBuilder;
 import harborwatch.api.http.ApiException;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -83,7 +83,7 @@ final class Allowance {
         byte[] json = Shelf.jsonOf(value);
         long rules = 0;
         long vertices = 0;
-        try (JsonParser parser = Replies.JSON.createParser(json)) {
+        try (JsonParser parser = Json.MAPPER.createParser(json)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 TokenStreamContext in = parser.streamReadContext();
                 if (token.isNumeric() && in.inArray() && in.getCurrentIndex() == 0) {

@@ -3,7 +3,7 @@ package harborwatch.api.zones;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.FormatException;
 import harborwatch.model.Rfc3339;
 import java.time.DateTimeException;
@@ -57,7 +57,7 @@ record Fields(String path, JsonNode json) {
 
     /** Empty if absent. */
     Fields object(String key) {
-        return new Fields(path + "." + key, has(key) ? json.get(key) : Replies.JSON.createObjectNode());
+        return new Fields(path + "." + key, has(key) ? json.get(key) : Json.MAPPER.createObjectNode());
     }
 
     List<Fields> objects(String key, int most) {

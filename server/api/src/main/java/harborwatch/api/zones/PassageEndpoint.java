@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -79,7 +80,7 @@ public final class PassageEndpoint implements Endpoints {
                         searches,
                         "application/json",
                         () -> CompletableFuture.supplyAsync(
-                                () -> Replies.JSON.writeValueAsBytes(find(wanted, span)), Thread::startVirtualThread)));
+                                () -> Json.MAPPER.writeValueAsBytes(find(wanted, span)), Thread::startVirtualThread)));
     }
 
     private Reply find(Passages wanted, Period span) {

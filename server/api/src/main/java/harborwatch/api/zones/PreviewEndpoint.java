@@ -9,6 +9,7 @@ import harborwatch.alerts.rules.Rulebook;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -80,7 +81,7 @@ public final class PreviewEndpoint implements Endpoints {
                         "application/json",
                         () -> history.playback(zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
                                 .thenCompose(past ->
-                                        Replies.inSpareTime(() -> Replies.JSON.writeValueAsBytes(judge(zone, past))))));
+                                        Replies.inSpareTime(() -> Json.MAPPER.writeValueAsBytes(judge(zone, past))))));
     }
 
     private Reply judge(Zone zone, Playback past) {

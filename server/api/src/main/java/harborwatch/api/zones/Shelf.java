@@ -3,7 +3,7 @@ package harborwatch.api.zones;
 import com.google.common.primitives.Bytes;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Rule;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -68,7 +68,7 @@ enum Shelf {
      * @param former the value that it replaces
      */
     String pack(String id, JsonNode json, @Nullable String former, boolean mayKeepKeys) {
-        JsonNode before = former == null ? Replies.JSON.missingNode() : Replies.JSON.readTree(jsonOf(former));
+        JsonNode before = former == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(jsonOf(former));
         var keys = new ByteWriter();
         if (this == WATCH_LISTS) {
             OrderJson.checkWatchList(id, json, before);
@@ -83,7 +83,7 @@ enum Shelf {
                 }
             }
         }
-        byte[] text = Replies.JSON.writeValueAsBytes(((ObjectNode) json).put("id", id));
+        byte[] text = Json.MAPPER.writeValueAsBytes(((ObjectNode) json).put("id", id));
         byte[] deflated = readAll(new DeflaterInputStream(new ByteArrayInputStream(text)));
         return Base64.getEncoder().encodeToString(Bytes.concat(deflated, keys.toBytes()));
     }
@@ -108,7 +108,7 @@ enum Shelf {
     static Order orderOf(String key, String value) {
         Shelf shelf = ZONES.has(key) ? ZONES : WATCH_LISTS;
         String id = key.substring(shelf.prefix.length());
-        JsonNode json = Replies.JSON.readTree(jsonOf(value));
+        JsonNode json = Json.MAPPER.readTree(jsonOf(value));
         return shelf == ZONES
                 ? OrderJson.storedZone(id, json, ruleKeysOf(id, json, value))
                 : OrderJson.storedWatchList(id, json);

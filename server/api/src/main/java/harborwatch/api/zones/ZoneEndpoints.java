@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import harborwatch.api.access.Access;
 import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
@@ -49,7 +50,7 @@ public final class ZoneEndpoints implements Endpoints {
 
     public static Optional<String> nameOf(Registry registry, String zone) {
         return Optional.ofNullable(registry.table(Tables.ORDERS).get(Shelf.ZONES.keyOf(zone)))
-                .flatMap(row -> Replies.JSON
+                .flatMap(row -> Json.MAPPER
                         .readTree(Shelf.jsonOf(Shelf.unstamped(row)))
                         .at("/properties/name")
                         .stringValueOpt());

@@ -3,7 +3,6 @@ package harborwatch.api.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
-import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.history.gaps.Period;
 import org.junit.jupiter.api.Test;
 

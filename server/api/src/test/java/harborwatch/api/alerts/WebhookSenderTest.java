@@ -9,7 +9,7 @@ import harborwatch.api.FakeNode;
 import harborwatch.api.FakeShards;
 import harborwatch.api.FolderArchive;
 import harborwatch.api.history.OldAlerts;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.api.overflow.Overflow;
 import harborwatch.history.Archiver;
 import harborwatch.model.alert.Alert;
@@ -266,7 +266,7 @@ class WebhookSenderTest {
                 exchange.sendResponseHeaders(502, -1);
                 return;
             }
-            JsonNode post = Replies.JSON.readTree(exchange.getRequestBody().readAllBytes());
+            JsonNode post = Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes());
             if (post.findValuesAsString("alert").stream().anyMatch(id -> id.matches(rejected))) {
                 exchange.sendResponseHeaders(400, -1);
                 return;

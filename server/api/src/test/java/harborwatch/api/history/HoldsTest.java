@@ -3,7 +3,7 @@ package harborwatch.api.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.FakeNode;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.history.Chunk;
 import harborwatch.history.Point;
 import harborwatch.history.archive.Extent;
@@ -162,7 +162,7 @@ class HoldsTest {
                         .mapToObj(each -> "distress-f" + each)
                         .collect(Collectors.toMap(
                                 id -> id,
-                                id -> Replies.JSON.writeValueAsString(
+                                id -> Json.MAPPER.writeValueAsString(
                                         new Holds.Hold(id, Extent.ALL, null, "", 0).releasedAt(0)))));
         assertThat(holds.hasRoomFor("grounding")).isTrue();
         call.place = new Place(0, 0, 5);

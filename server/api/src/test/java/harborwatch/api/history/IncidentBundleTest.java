@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import harborwatch.api.FakeNode;
 import harborwatch.api.TestServer;
+import harborwatch.api.alerts.Note;
 import harborwatch.api.alerts.NoteEndpoints;
-import harborwatch.api.alerts.NoteEndpoints.Note;
 import harborwatch.api.http.Deed;
 import harborwatch.history.Chunk;
 import harborwatch.history.Distress;
@@ -109,7 +109,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     @Test
     void aNoteThatHasMovedToAnotherTrackIsListedOnce() {
         log("POST /v1/tracks/7/notes", "{'text':'moved'}", 200);
-        var moved = new Note(NoteEndpoints.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9");
+        var moved = new Note(Note.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9");
 
         assertThat(new Actions(List.of(), LongSet.of(7, 8), Set.of()).among(deeds, List.of(moved)))
                 .hasSize(1);
@@ -198,11 +198,10 @@ class IncidentBundleTest implements IncidentBundle.Source {
             server.send(
                     server.post("/v1/tracks/7/notes", TestServer.ADMIN, "{\"text\":\"gone since\",\"for_s\":999999}"));
             nowMs.set(NOW);
-            String id =
-                    Iterables.getOnlyElement(registry.table(NoteEndpoints.TABLE).keySet());
+            String id = Iterables.getOnlyElement(registry.table(Note.TABLE).keySet());
             server.send(server.request("/v1/notes/" + id, TestServer.ADMIN).DELETE());
         }
-        assertThat(registry.table(NoteEndpoints.TABLE)).isEmpty();
+        assertThat(registry.table(Note.TABLE)).isEmpty();
         assertThat(linesOf("actions.jsonl").toString()).contains("gone since");
     }
 
@@ -237,14 +236,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
                 List.of(),
                 Stream.concat(
                                 Stream.of(new Note(
-                                        NoteEndpoints.idOf("7", "Ada", "kept"),
-                                        "7",
-                                        null,
-                                        "Ada",
-                                        FROM - 1,
-                                        NOW,
-                                        "kept",
-                                        null)),
+                                        Note.idOf("7", "Ada", "kept"), "7", null, "Ada", FROM - 1, NOW, "kept", null)),
                                 NoteEndpoints.allIn(registry))
                         .toList(),
                 zone -> Optional.of("Cable " + zone));

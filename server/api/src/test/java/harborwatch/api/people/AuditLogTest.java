@@ -12,7 +12,7 @@ import harborwatch.api.FakeSpool;
 import harborwatch.api.FolderArchive;
 import harborwatch.api.history.Outages;
 import harborwatch.api.http.Deed;
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
@@ -270,7 +270,7 @@ final class AuditLogTest {
         Path later = Files.writeString(anObject(), "damaged");
         var rows = new ArrayList<String>();
         for (nowMs.set(START_MS); rows.size() < 10_001; nowMs.incrementAndGet()) {
-            rows.add(Replies.JSON.writeValueAsString(deed("t", "n", 200)));
+            rows.add(Json.MAPPER.writeValueAsString(deed("t", "n", 200)));
         }
         Files.write(Files.createDirectory(later.resolveSibling("../2027-01-15")).resolve("old.jsonl"), rows);
         SavedDeeds.Page page =
@@ -288,7 +288,7 @@ final class AuditLogTest {
                             nowMs.incrementAndGet();
                             return deed("t", "n", 200);
                         })
-                        .collect(Collectors.toMap(Deed::id, Replies.JSON::writeValueAsString)));
+                        .collect(Collectors.toMap(Deed::id, Json.MAPPER::writeValueAsString)));
         fill.run();
         // This node learns of those only by asking the controller.
         node.unheard.put("audit", node.table("audit"));

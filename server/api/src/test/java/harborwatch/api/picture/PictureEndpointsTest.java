@@ -9,8 +9,8 @@ import harborwatch.api.RawClient;
 import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
-import harborwatch.api.http.Replies;
 import harborwatch.api.standards.CotEndpoints;
 import harborwatch.api.standards.NameDirectory;
 import harborwatch.api.standards.OgcEndpoints;
@@ -157,7 +157,7 @@ class PictureEndpointsTest {
 
         assertThat(lines(inflated("/v1/view?compress=true")).takeWhile(line -> !line.has("frame")))
                 .hasSize(3_000);
-        assertThat(Replies.JSON
+        assertThat(Json.MAPPER
                         .readTree(inflated("/v1/tracks").readAllBytes())
                         .get("features")
                         .size())
@@ -320,7 +320,7 @@ class PictureEndpointsTest {
     }
 
     private JsonNode json(String path) {
-        return Replies.JSON.readTree(get(path).body());
+        return Json.MAPPER.readTree(get(path).body());
     }
 
     private Stream<JsonNode> lines(String path) {
@@ -328,12 +328,12 @@ class PictureEndpointsTest {
     }
 
     private static Stream<JsonNode> lines(InputStream body) {
-        return new BufferedReader(new InputStreamReader(body, UTF_8)).lines().map(Replies.JSON::readTree);
+        return new BufferedReader(new InputStreamReader(body, UTF_8)).lines().map(Json.MAPPER::readTree);
     }
 
     private void assertRefused(String path, int status, String cause) {
         HttpResponse<InputStream> reply = get(path);
         assertThat(reply.statusCode()).isEqualTo(status);
-        assertThat(Replies.JSON.readTree(reply.body()).get("error").asString()).contains(cause);
+        assertThat(Json.MAPPER.readTree(reply.body()).get("error").asString()).contains(cause);
     }
 }

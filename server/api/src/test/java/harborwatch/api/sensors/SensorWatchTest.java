@@ -50,9 +50,9 @@ class SensorWatchTest implements Peers {
         reportAndWatch();
         nowMs.addAndGet(1_800_000);
 
-        for (long listenedMs = 0; listenedMs <= SensorAlarm.DEAD_AFTER_MS; listenedMs += SensorEndpoints.WATCH_MS) {
+        for (long listenedMs = 0; listenedMs <= SensorAlarm.DEAD_AFTER_MS; listenedMs += SensorAlarm.WATCH_MS) {
             assertThat(dead).isEmpty();
-            nowMs.addAndGet(SensorEndpoints.WATCH_MS);
+            nowMs.addAndGet(SensorAlarm.WATCH_MS);
             sensors.watch(2);
             sensors.judge().join();
         }

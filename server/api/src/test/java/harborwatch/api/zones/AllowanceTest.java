@@ -2,7 +2,7 @@ package harborwatch.api.zones;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +21,7 @@ final class AllowanceTest {
         allowance.onDecided(Set.of("b"));
         assertThatThrownBy(() -> put("c", list(5, 400))).hasMessageContaining("2000 bytes");
 
-        String line = Shelf.ZONES.pack("z", Replies.JSON.readTree("""
+        String line = Shelf.ZONES.pack("z", Json.MAPPER.readTree("""
                 {"type":"Feature","geometry":{"type":"LineString","coordinates":[[0,0],[1,1],[2,1]]}}"""), null, true);
         put("y", line);
         assertThatThrownBy(() -> put("z", line)).hasMessageContaining("5 vertices");
@@ -42,6 +42,6 @@ final class AllowanceTest {
         var entries = IntStream.range(0, size)
                 .mapToObj(n -> Map.of("identity", "uas:" + n, "reason", "x".repeat(reasonLength)))
                 .toList();
-        return Shelf.WATCH_LISTS.pack("w", Replies.JSON.valueToTree(Map.of("entries", entries)), null, true);
+        return Shelf.WATCH_LISTS.pack("w", Json.MAPPER.valueToTree(Map.of("entries", entries)), null, true);
     }
 }

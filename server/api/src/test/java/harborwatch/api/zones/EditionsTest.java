@@ -2,7 +2,7 @@ package harborwatch.api.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.topology.Member;
@@ -46,7 +46,7 @@ final class EditionsTest {
         String json = """
                 {"type":"Feature","geometry":{"type":"Point","coordinates":[23,39]},
                 "properties":{"radius_m":500,"rules":[{"on":"enter","except":[%s]}]}}""".formatted(except);
-        return editions.pack(Shelf.ZONES, "z", Replies.JSON.readTree(json), former);
+        return editions.pack(Shelf.ZONES, "z", Json.MAPPER.readTree(json), former);
     }
 
     private static long keyOf(String value) {

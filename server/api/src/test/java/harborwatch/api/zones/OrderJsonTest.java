@@ -14,8 +14,8 @@ import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.api.FakeNode;
+import harborwatch.api.http.Json;
 import harborwatch.api.http.Precondition;
-import harborwatch.api.http.Replies;
 import harborwatch.model.FormatException;
 import harborwatch.model.Identity;
 import harborwatch.model.Rfc3339;
@@ -277,6 +277,6 @@ final class OrderJsonTest {
     }
 
     private static JsonNode json(String text) {
-        return Replies.JSON.readTree(text.replace('\'', '"'));
+        return Json.MAPPER.readTree(text.replace('\'', '"'));
     }
 }

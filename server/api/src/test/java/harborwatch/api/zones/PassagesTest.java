@@ -2,7 +2,7 @@ package harborwatch.api.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.http.Replies;
+import harborwatch.api.http.Json;
 import harborwatch.history.Chunk;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
@@ -103,6 +103,6 @@ class PassagesTest {
                 Map.of(),
                 Map.of(),
                 Map.of(7L, way));
-        return new Passages(OrderJson.zone("cable", Replies.JSON.readTree(line)).shape(), -1, underMps).in(past);
+        return new Passages(OrderJson.zone("cable", Json.MAPPER.readTree(line)).shape(), -1, underMps).in(past);
     }
 }

@@ -26,6 +26,9 @@ public record ObservationQuery(
         Bbox box,
         int limit,
         boolean onlyLate) {
+    /** The largest page, of about 10 MB. */
+    public static final int MAX_LINES = 50_000;
+
     public ObservationQuery(
             Cursor after, Cursor through, LongSet tracks, long identity, String sensor, Bbox box, int limit) {
         this(after, through, tracks, identity, sensor, box, limit, false);

@@ -1,5 +1,6 @@
 package harborwatch.benchmarks.zones;
 
+import harborwatch.api.http.Json;
 import harborwatch.alerts.patrol.DryRun;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.api.http.Replies;
@@ -61,7 +62,7 @@ public final class FalseCalls {
             }
             String zone = """
                     {"type":"Feature","geometry":{"type":"Point","coordinates":[%s,%s]},"properties":{"radius_m":1e6,"rules":[%s]}}""".formatted(Degrees.fromE7(recorded.lonE7[0]), Degrees.fromE7(recorded.latE7[0]), rule);
-            book = new Rulebook(List.of(OrderJson.zone("all", Replies.JSON.readTree(zone))), timeline::nameOf);
+            book = new Rulebook(List.of(OrderJson.zone("all", Json.MAPPER.readTree(zone))), timeline::nameOf);
         }
     }
 

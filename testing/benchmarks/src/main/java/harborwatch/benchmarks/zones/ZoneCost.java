@@ -1,5 +1,6 @@
 package harborwatch.benchmarks.zones;
 
+import harborwatch.api.http.Json;
 import harborwatch.alerts.patrol.Alerter;
 import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.patrol.DryRun;
@@ -159,7 +160,7 @@ public final class ZoneCost {
     }
 
     private static Zone zone(String id, String feature) {
-        return OrderJson.zone(id, Replies.JSON.readTree(feature));
+        return OrderJson.zone(id, Json.MAPPER.readTree(feature));
     }
 
     private static Stream<String> liveRows(TrackRows rows) {
