@@ -25,6 +25,7 @@
     <module>server/picture</module>
     <module>server/history</module>
     <module>server/control</module>
+    <module>server/services</module>
     <module>server/api</module>
     <module>server/node</module>
     <module>clients/client</module>
@@ -41,6 +42,7 @@
     <build.folder>target</build.folder>
     <test.heap>3g</test.heap>
     <test.options />
+    <prometheus.version>1.10.0</prometheus.version>
     <junit.version>6.1.3</junit.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -11,39 +11,10 @@
   <artifactId>harbor-watch-api</artifactId>
   <description>The HTTP interface.</description>
 
-  <properties>
-    <prometheus.version>1.10.0</prometheus.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-model</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-stream</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-history</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-picture</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-control</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.harborwatch</groupId>
-      <artifactId>harbor-watch-feeds</artifactId>
+      <artifactId>harbor-watch-services</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -87,11 +58,6 @@
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-core</artifactId>
-      <version>${prometheus.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>${prometheus.version}</version>
     </dependency>
@@ -99,11 +65,6 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
       <version>${prometheus.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.nimbusds</groupId>
-      <artifactId>oauth2-oidc-sdk</artifactId>
-      <version>11.39</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -115,4 +76,24 @@
       <artifactId>harbor-watch-test-support</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-testCompile</id>
+            <configuration>
+              <!-- The services' tests and the interface's use the same fakes. -->
+              <compileSourceRoots>
+                <root>${project.basedir}/src/test/java</root>
+                <root>${project.basedir}/../services/src/test/fakes</root>
+              </compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,6 +1,5 @@
 package harborwatch.cli;
 
-import harborwatch.api.http.ApiException;
 import harborwatch.cli.access.AccessCommands;
 import harborwatch.cli.backup.BackupCommand;
 import harborwatch.cli.backup.RestoreCommand;
@@ -14,6 +13,7 @@ import harborwatch.cli.trial.TrialCommands;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.model.FormatException;
 import harborwatch.node.Release;
+import harborwatch.services.ApiException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
@@ -33,8 +35,20 @@ class ArchitectureTest {
             entry("picture", List.of("tracking", "stream")),
             entry("history", List.of("stream")),
             entry("control", List.of("stream")),
-            entry("api", List.of("alerts", "tracking", "stream", "picture", "history", "control", "feeds")),
-            entry("node", List.of("alerts", "tracking", "stream", "storage", "picture", "history", "control", "api")),
+            entry("services", List.of("alerts", "tracking", "stream", "picture", "history", "control")),
+            entry("api", List.of("alerts", "tracking", "stream", "picture", "history", "control", "services")),
+            entry(
+                    "node",
+                    List.of(
+                            "alerts",
+                            "tracking",
+                            "stream",
+                            "storage",
+                            "picture",
+                            "history",
+                            "control",
+                            "services",
+                            "api")),
             entry("client", List.of()),
             entry("feeds", List.of("alerts", "client", "tracking")),
             entry("simulator", List.of("client", "feeds")),
@@ -76,12 +90,13 @@ class ArchitectureTest {
         assertThat(strays).isEmpty();
     }
 
-    @Test
-    void theTrackersPackagesFormNoCycle() {
+    @ParameterizedTest
+    @ValueSource(strings = {"tracking", "stream", "services", "api"})
+    void packagesFormNoCycle(String module) {
         slices().matching("harborwatch.(**)")
                 .should()
                 .beFreeOfCycles()
-                .check(CLASSES.that(resideInAPackage("harborwatch.tracking..")));
+                .check(CLASSES.that(resideInAPackage("harborwatch." + module + "..")));
     }
 
     @Test

@@ -2,10 +2,10 @@ package harborwatch.cli.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harborwatch.api.access.Role;
 import harborwatch.cli.UserError;
 import harborwatch.cli.backup.BackedUpTokens;
 import harborwatch.client.HarborClient;
+import harborwatch.services.access.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;

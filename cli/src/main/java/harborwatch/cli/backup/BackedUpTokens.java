@@ -1,6 +1,5 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.access.Grant;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
@@ -9,6 +8,7 @@ import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.services.access.Grant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;

@@ -1,14 +1,13 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.http.Json;
 import harborwatch.api.history.BackupEndpoints.Listing;
-import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Retries;
 import harborwatch.history.BackupItem;
 import harborwatch.history.gaps.Gaps;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;

@@ -1,13 +1,12 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
-import harborwatch.api.http.Replies;
 import harborwatch.cli.UserError;
 import harborwatch.history.BackupItem;
+import harborwatch.services.Json;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

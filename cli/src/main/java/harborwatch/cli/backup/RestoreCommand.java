@@ -2,8 +2,6 @@ package harborwatch.cli.backup;
 
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupTable;
-import harborwatch.api.history.OldAlerts;
-import harborwatch.api.overflow.Bundle;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -13,6 +11,8 @@ import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Origin;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteWriter;
+import harborwatch.services.alerts.OldAlerts;
+import harborwatch.services.overflow.Bundle;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,13 +1,12 @@
 package harborwatch.cli.backup;
 
-import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.client.Retries;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;

@@ -1,11 +1,10 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
-import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -19,7 +19,7 @@ import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
-import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.worker.ShardReplica;
 import harborwatch.tracking.pipeline.Tracker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -1,11 +1,8 @@
 package harborwatch.cli.feed;
 
-import harborwatch.api.http.Json;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import harborwatch.api.history.IncidentBundle;
 import harborwatch.api.http.Params;
-import harborwatch.api.http.Replies;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
 import harborwatch.history.ArchiveReader;
@@ -18,6 +15,8 @@ import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.alert.Alert;
+import harborwatch.services.Json;
+import harborwatch.services.incidents.IncidentBundle;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;

@@ -2,7 +2,6 @@ package harborwatch.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.alerts.DroppedAlerts;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupEndpoints.Listing;
 import harborwatch.control.registry.Tables;
@@ -25,6 +24,7 @@ import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
+import harborwatch.services.alerts.DroppedAlerts;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
 import harborwatch.testing.KnownBug;

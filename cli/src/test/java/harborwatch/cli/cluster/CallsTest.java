@@ -1,13 +1,12 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -1,12 +1,10 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import harborwatch.api.cluster.ClusterStatus;
-import harborwatch.api.http.Replies;
 import harborwatch.cli.Main;
 import harborwatch.client.HarborClient;
 import harborwatch.node.Release;
@@ -15,6 +13,7 @@ import harborwatch.node.config.ClusterFolder.Host;
 import harborwatch.node.link.Address;
 import harborwatch.node.link.PeerLinks;
 import harborwatch.node.tls.Credentials;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

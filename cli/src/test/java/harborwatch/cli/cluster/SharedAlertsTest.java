@@ -1,12 +1,10 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.http.Replies;
 import harborwatch.cli.Main;
 import harborwatch.client.Alerts;
 import harborwatch.client.Follower;
@@ -14,6 +12,7 @@ import harborwatch.client.HarborClient;
 import harborwatch.feeds.ais.AisSentences;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

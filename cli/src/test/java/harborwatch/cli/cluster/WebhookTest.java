@@ -1,6 +1,5 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import harborwatch.api.http.Replies;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,17 +1,16 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.api.http.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.http.Replies;
 import harborwatch.cli.Main;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Sender;
 import harborwatch.model.Observations;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

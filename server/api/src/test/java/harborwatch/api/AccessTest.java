@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.access.Confirmation;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
+import harborwatch.services.Json;
+import harborwatch.services.access.Confirmation;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

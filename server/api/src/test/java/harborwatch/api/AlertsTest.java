@@ -2,14 +2,11 @@ package harborwatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Access;
 import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.alerts.CallEndpoint;
 import harborwatch.api.alerts.EmergencyEndpoint;
-import harborwatch.api.alerts.ListedCalls;
 import harborwatch.api.alerts.Pauses;
-import harborwatch.api.history.OldAlerts;
-import harborwatch.api.http.Json;
+import harborwatch.api.http.Access;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
@@ -25,6 +22,11 @@ import harborwatch.picture.alerts.AlertLines;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.Subscriber;
+import harborwatch.services.Json;
+import harborwatch.services.alerts.ListedCalls;
+import harborwatch.services.alerts.OldAlerts;
+import harborwatch.services.fakes.FakeDisks;
+import harborwatch.services.fakes.FakeNode;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.net.http.HttpResponse;

@@ -4,13 +4,13 @@ import static harborwatch.api.TestServer.ADMIN;
 import static harborwatch.api.TestServer.line;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Tokens;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.http.Turns;
+import harborwatch.services.access.Tokens;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -5,7 +5,6 @@ import static harborwatch.api.TestServer.line;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
@@ -14,6 +13,7 @@ import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
+import harborwatch.services.Json;
 import harborwatch.stream.gateway.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;

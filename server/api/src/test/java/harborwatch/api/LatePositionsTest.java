@@ -3,11 +3,12 @@ package harborwatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.ingest.LatePositionEndpoint;
-import harborwatch.api.sensors.LastKnown;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.AlertCommand;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.LastKnown;
 import harborwatch.stream.gateway.Outcome;
 import java.io.IOException;
 import java.time.InstantSource;

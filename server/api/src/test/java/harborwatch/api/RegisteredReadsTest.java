@@ -3,9 +3,10 @@ package harborwatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.alerts.SectorEndpoints;
-import harborwatch.api.sensors.LastKnown;
 import harborwatch.api.sensors.LastKnownEndpoint;
 import harborwatch.model.Names;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.LastKnown;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Map;

@@ -2,11 +2,12 @@ package harborwatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Role;
-import harborwatch.api.access.Tokens;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.model.Bbox;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Role;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.fakes.FakeNode;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;

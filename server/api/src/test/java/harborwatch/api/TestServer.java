@@ -1,18 +1,19 @@
 package harborwatch.api;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Tokens;
+import harborwatch.api.access.TokenEndpoints;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Limits;
 import harborwatch.api.ingest.IngestEndpoints;
 import harborwatch.api.monitoring.MonitoringEndpoints;
-import harborwatch.api.sensors.SensorLedger;
-import harborwatch.api.tokens.TokenEndpoints;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.services.Json;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.SensorLedger;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;

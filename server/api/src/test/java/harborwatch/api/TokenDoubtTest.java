@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Replies;
 import harborwatch.control.registry.Tables;
+import harborwatch.services.fakes.FakeNode;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

@@ -1,11 +1,6 @@
 package harborwatch.node;
 
-import harborwatch.api.history.ArchiveKeeper;
-import harborwatch.api.history.OldAlerts;
-import harborwatch.api.overflow.Overflow;
 import harborwatch.api.picture.PictureEndpoints;
-import harborwatch.api.standards.NameDirectory;
-import harborwatch.api.zones.Editions;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
 import harborwatch.history.Backups;
@@ -21,6 +16,11 @@ import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
 import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.picture.port.PictureContext;
+import harborwatch.services.alerts.OldAlerts;
+import harborwatch.services.holds.ArchiveKeeper;
+import harborwatch.services.names.NameDirectory;
+import harborwatch.services.overflow.Overflow;
+import harborwatch.services.zones.Editions;
 import harborwatch.storage.disk.DiskRoom;
 import harborwatch.storage.disk.DiskSpace;
 import harborwatch.stream.cluster.Directory;

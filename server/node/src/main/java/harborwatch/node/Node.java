@@ -1,11 +1,8 @@
 package harborwatch.node;
 
 import com.google.common.collect.Sets;
-import harborwatch.api.access.FoundingToken;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
-import harborwatch.api.standards.NameDirectory;
-import harborwatch.api.zones.Editions;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
@@ -31,6 +28,9 @@ import harborwatch.node.link.Address;
 import harborwatch.node.link.Detours;
 import harborwatch.node.link.PeerLinks;
 import harborwatch.picture.alerts.AlertPicture;
+import harborwatch.services.access.FoundingToken;
+import harborwatch.services.names.NameDirectory;
+import harborwatch.services.zones.Editions;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
 import harborwatch.storage.disk.PrivateFolder;

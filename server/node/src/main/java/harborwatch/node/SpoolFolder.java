@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import harborwatch.api.people.Spool;
+import harborwatch.services.Spool;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -1,10 +1,10 @@
 package harborwatch.node;
 
-import harborwatch.api.access.Tokens;
-import harborwatch.api.people.Sessions;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.signin.Sessions;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -2,8 +2,6 @@ package harborwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Role;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
@@ -13,6 +11,8 @@ import harborwatch.control.topology.Topology;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

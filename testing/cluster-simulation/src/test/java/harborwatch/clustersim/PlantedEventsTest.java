@@ -1,6 +1,5 @@
 package harborwatch.clustersim;
 
-import harborwatch.api.http.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -8,8 +7,6 @@ import com.google.common.collect.SetMultimap;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
-import harborwatch.api.http.Replies;
-import harborwatch.api.zones.OrderJson;
 import harborwatch.clustersim.Story.Actor;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
@@ -20,6 +17,8 @@ import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
+import harborwatch.services.Json;
+import harborwatch.services.zones.OrderJson;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -5,7 +5,7 @@ import harborwatch.raft.Entry;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
-import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.worker.ShardReplica;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

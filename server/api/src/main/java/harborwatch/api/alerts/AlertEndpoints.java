@@ -1,11 +1,8 @@
 package harborwatch.api.alerts;
 
 import com.google.common.hash.Hashing;
-import harborwatch.api.access.Access;
-import harborwatch.api.history.OldAlerts;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -24,6 +21,10 @@ import harborwatch.picture.alerts.AlertCursor;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.Subscriber;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
+import harborwatch.services.alerts.AlertJson;
+import harborwatch.services.alerts.OldAlerts;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;

@@ -1,8 +1,6 @@
 package harborwatch.api.alerts;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Grant;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
@@ -15,6 +13,8 @@ import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Grant;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;

@@ -2,7 +2,7 @@ package harborwatch.api.alerts;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -11,6 +11,7 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.alerts.AlertSource;
+import harborwatch.services.alerts.AlertJson;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

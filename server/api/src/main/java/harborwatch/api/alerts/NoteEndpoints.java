@@ -1,10 +1,8 @@
 package harborwatch.api.alerts;
 
 import com.google.common.collect.Lists;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -14,6 +12,10 @@ import harborwatch.history.Point;
 import harborwatch.history.Trail;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
+import harborwatch.services.notes.Note;
+import harborwatch.services.notes.PastNotes;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -101,7 +103,8 @@ public record NoteEndpoints(
 
     private CompletableFuture<Void> saveHeir(List<Note> notes, String removed, String heir) {
         Map<String, String> rows = notes.stream()
-                .filter(note -> note.heir() == null || (note.track().equals(removed) && !note.heir().equals(heir)))
+                .filter(note -> note.heir() == null
+                        || (note.track().equals(removed) && !note.heir().equals(heir)))
                 .collect(Collectors.toMap(Note::note, note -> Json.MAPPER.writeValueAsString(note.on(removed, heir))));
         List<Expected> unchanged = rows.keySet().stream()
                 .map(id ->
@@ -113,7 +116,8 @@ public record NoteEndpoints(
     /** Those that pass a test where they now belong. */
     private CompletableFuture<List<Note>> settled(List<Note> notes, Predicate<Note> isWanted) {
         List<CompletableFuture<Note>> found = notes.stream()
-                .filter(note -> isWanted.test(note) || (note.heir() != null && isWanted.test(note.on(note.heir(), null))))
+                .filter(note ->
+                        isWanted.test(note) || (note.heir() != null && isWanted.test(note.on(note.heir(), null))))
                 .map(this::settled)
                 .toList();
         return CompletableFuture.allOf(found.toArray(CompletableFuture<?>[]::new))
@@ -167,9 +171,10 @@ public record NoteEndpoints(
 
     private CompletableFuture<Void> change(RoutingContext request, Map<String, String> puts, Set<String> removals) {
         var past = new PastNotes(registry);
-        return CompletableFuture.allOf(all().filter(old -> puts.containsKey(old.note()) || removals.contains(old.note()))
-                        .map(old -> past.keep(old, clock.millis()))
-                        .toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(
+                        all().filter(old -> puts.containsKey(old.note()) || removals.contains(old.note()))
+                                .map(old -> past.keep(old, clock.millis()))
+                                .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> {
                     Routes.checkBeforeChange(request);
                     return registry.update(Note.TABLE, puts, removals);

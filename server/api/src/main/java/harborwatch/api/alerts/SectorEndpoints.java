@@ -1,16 +1,16 @@
 package harborwatch.api.alerts;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Tokens;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.HashMap;

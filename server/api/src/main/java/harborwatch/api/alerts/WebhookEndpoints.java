@@ -1,12 +1,14 @@
 package harborwatch.api.alerts;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
+import harborwatch.services.ApiException;
+import harborwatch.services.webhooks.Webhook;
+import harborwatch.services.webhooks.WebhookSender;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.http.HttpRequest;

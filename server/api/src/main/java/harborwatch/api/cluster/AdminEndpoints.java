@@ -1,8 +1,7 @@
 package harborwatch.api.cluster;
 
 import com.google.common.geometry.S2CellId;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -14,6 +13,7 @@ import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
+import harborwatch.services.ApiException;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package harborwatch.api.cluster;
 
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.Cluster;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Levels;
+import harborwatch.services.Json;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

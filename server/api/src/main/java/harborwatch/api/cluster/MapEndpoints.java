@@ -1,11 +1,11 @@
 package harborwatch.api.cluster;
 
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.FormatException;
+import harborwatch.services.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,13 @@
 package harborwatch.api.history;
 
-import harborwatch.api.alerts.Note;
-import harborwatch.api.alerts.PastNotes;
 import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.control.registry.Tables;
 import harborwatch.history.BackupItem;
 import harborwatch.model.Levels;
+import harborwatch.services.alerts.OldAlerts;
+import harborwatch.services.incidents.Closures;
+import harborwatch.services.notes.Note;
+import harborwatch.services.notes.PastNotes;
 import java.util.Arrays;
 import java.util.Optional;
 

@@ -1,13 +1,11 @@
 package harborwatch.api.history;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.api.standards.NameDirectory;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.History;
 import harborwatch.model.Bbox;
@@ -15,6 +13,10 @@ import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
+import harborwatch.services.ApiException;
+import harborwatch.services.incidents.Closures;
+import harborwatch.services.incidents.HistoryJson;
+import harborwatch.services.names.NameDirectory;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;

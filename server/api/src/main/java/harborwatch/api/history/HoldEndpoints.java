@@ -1,7 +1,6 @@
 package harborwatch.api.history;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -9,6 +8,8 @@ import harborwatch.api.http.Routes;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
+import harborwatch.services.ApiException;
+import harborwatch.services.holds.Holds;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.Map;

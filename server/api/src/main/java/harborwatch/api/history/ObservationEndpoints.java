@@ -1,10 +1,8 @@
 package harborwatch.api.history;
 
 import com.google.common.collect.Maps;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
@@ -20,6 +18,8 @@ import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.TrackRows;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package harborwatch.api.history;
 
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;

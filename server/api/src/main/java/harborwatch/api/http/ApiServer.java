@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Tokens;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Tokens;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;

@@ -1,7 +1,9 @@
 package harborwatch.api.http;
 
 import com.google.common.cache.CacheBuilder;
-import harborwatch.api.access.Grant;
+import harborwatch.services.Json;
+import harborwatch.services.access.Grant;
+import harborwatch.services.audit.Deed;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;

@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import harborwatch.services.ApiException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;

@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Tokens;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Tokens;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;

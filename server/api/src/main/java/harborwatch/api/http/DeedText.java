@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import harborwatch.services.Json;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.StringWriter;

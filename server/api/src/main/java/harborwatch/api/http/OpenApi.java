@@ -1,7 +1,7 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Role;
+import harborwatch.services.Json;
+import harborwatch.services.access.Role;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,8 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Tokens;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
 import java.util.Deque;

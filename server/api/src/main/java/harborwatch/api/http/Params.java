@@ -2,6 +2,8 @@ package harborwatch.api.http;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Rfc3339;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
 import io.vertx.ext.web.RoutingContext;
 import java.time.format.DateTimeParseException;
 import java.util.List;

@@ -2,6 +2,7 @@ package harborwatch.api.http;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import harborwatch.services.ApiException;
 import io.vertx.ext.web.RoutingContext;
 
 /**

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
+import harborwatch.services.ApiException;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;

@@ -1,10 +1,11 @@
 package harborwatch.api.http;
 
 import com.google.common.base.Suppliers;
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Tokens;
 import harborwatch.control.registry.Registry;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.audit.Deed;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;

@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Tokens;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Tokens;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package harborwatch.api.http;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Freshness;
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Tokens;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Freshness;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Tokens;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Instant;

@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import harborwatch.services.ApiException;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package harborwatch.api.http;
 
+import harborwatch.services.ApiException;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;

@@ -1,7 +1,7 @@
 package harborwatch.api.ingest;
 
-import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationFormat;
+import harborwatch.services.ApiException;
 
 /** Turns a request's bytes into valid observations and refused lines. */
 sealed interface Body permits BinaryBody, JsonBody {

@@ -2,13 +2,9 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harborwatch.api.access.Confirmation;
-import harborwatch.api.access.Freshness;
-import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
-import harborwatch.api.sensors.SensorLedger;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
 import harborwatch.model.Identity;
@@ -16,6 +12,10 @@ import harborwatch.model.ObservationIds;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import harborwatch.services.access.Confirmation;
+import harborwatch.services.access.Freshness;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.sensors.SensorLedger;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;

@@ -2,8 +2,8 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harborwatch.api.http.Json;
 import harborwatch.model.ObservationLines;
+import harborwatch.services.Json;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

@@ -1,8 +1,8 @@
 package harborwatch.api.ingest;
 
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Role;
 import harborwatch.api.http.Routes;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Role;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -1,9 +1,9 @@
 package harborwatch.api.ingest;
 
-import harborwatch.api.http.ApiException;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
+import harborwatch.services.ApiException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

@@ -1,8 +1,6 @@
 package harborwatch.api.picture;
 
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Grant;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -21,6 +19,8 @@ import harborwatch.model.TypedIdentity;
 import harborwatch.picture.Picture;
 import harborwatch.picture.view.Fate;
 import harborwatch.picture.view.TrackList;
+import harborwatch.services.ApiException;
+import harborwatch.services.access.Grant;
 import harborwatch.stream.gateway.Outcome;
 import io.vertx.ext.web.RoutingContext;
 import java.security.SecureRandom;

@@ -1,10 +1,10 @@
 package harborwatch.api.picture;
 
-import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Client;
 import harborwatch.api.http.Outlet;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
+import harborwatch.services.ApiException;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;

@@ -1,8 +1,7 @@
 package harborwatch.api.picture;
 
 import com.google.common.primitives.Longs;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
 import harborwatch.api.http.Params;
@@ -16,6 +15,7 @@ import harborwatch.picture.updates.Cursor;
 import harborwatch.picture.updates.UpdateQuery;
 import harborwatch.picture.view.Layer;
 import harborwatch.picture.view.ViewQuery;
+import harborwatch.services.ApiException;
 import io.vertx.ext.web.RoutingContext;
 import java.util.EnumSet;
 import java.util.Objects;

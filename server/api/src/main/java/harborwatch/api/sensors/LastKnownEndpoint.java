@@ -1,8 +1,7 @@
 package harborwatch.api.sensors;
 
-import harborwatch.api.access.Access;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.HeavyReads;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -13,6 +12,8 @@ import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.TrackRows;
+import harborwatch.services.HeavyReads;
+import harborwatch.services.sensors.LastKnown;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Map;

@@ -1,10 +1,8 @@
 package harborwatch.api.sensors;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
@@ -17,6 +15,14 @@ import harborwatch.model.FormatException;
 import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Verdict;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
+import harborwatch.services.sensors.SensorAlarm;
+import harborwatch.services.sensors.SensorHabits;
+import harborwatch.services.sensors.SensorHealth;
+import harborwatch.services.sensors.SensorLedger;
+import harborwatch.services.sensors.SensorMemory;
+import harborwatch.services.sensors.SensorTally;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.tracking.SensorEstimate;

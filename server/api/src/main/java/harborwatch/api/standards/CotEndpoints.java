@@ -1,8 +1,7 @@
 package harborwatch.api.standards;
 
 import com.google.common.base.Splitter;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Client;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
@@ -14,6 +13,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.alerts.AlertList;
 import harborwatch.picture.view.TrackList;
+import harborwatch.services.ApiException;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;

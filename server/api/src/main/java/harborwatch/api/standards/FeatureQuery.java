@@ -1,13 +1,13 @@
 package harborwatch.api.standards;
 
 import com.google.common.primitives.Doubles;
-import harborwatch.api.http.ApiException;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Routes;
 import harborwatch.model.Bbox;
 import harborwatch.model.Kind;
 import harborwatch.model.Rfc3339;
 import harborwatch.model.TrackRows;
+import harborwatch.services.ApiException;
 import io.vertx.ext.web.RoutingContext;
 import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;

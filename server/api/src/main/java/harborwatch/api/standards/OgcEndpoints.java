@@ -2,8 +2,7 @@ package harborwatch.api.standards;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
@@ -11,6 +10,7 @@ import harborwatch.api.http.Routes;
 import harborwatch.api.picture.TrackReplies;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
+import harborwatch.services.ApiException;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;

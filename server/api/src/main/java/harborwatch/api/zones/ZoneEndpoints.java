@@ -1,10 +1,8 @@
 package harborwatch.api.zones;
 
 import com.google.common.collect.Maps;
-import harborwatch.api.access.Access;
-import harborwatch.api.http.ApiException;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
-import harborwatch.api.http.Json;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Precondition;
 import harborwatch.api.http.Replies;
@@ -13,6 +11,14 @@ import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Tables;
 import harborwatch.model.Bbox;
 import harborwatch.model.alert.AlertCommand;
+import harborwatch.services.ApiException;
+import harborwatch.services.Json;
+import harborwatch.services.zones.Allowance;
+import harborwatch.services.zones.Editions;
+import harborwatch.services.zones.Fields;
+import harborwatch.services.zones.OrderListing;
+import harborwatch.services.zones.ShapeJson;
+import harborwatch.services.zones.Shelf;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;

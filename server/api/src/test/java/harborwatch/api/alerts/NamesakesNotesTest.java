@@ -2,7 +2,6 @@ package harborwatch.api.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.FakeNode;
 import harborwatch.history.Chunk;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
@@ -10,6 +9,8 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.notes.Note;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package harborwatch.api.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.http.Json;
+import harborwatch.services.Json;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 

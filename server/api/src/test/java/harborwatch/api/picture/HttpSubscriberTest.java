@@ -2,14 +2,14 @@ package harborwatch.api.picture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.FakeNode;
-import harborwatch.api.access.Access;
-import harborwatch.api.access.Tokens;
+import harborwatch.api.http.Access;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.picture.port.PictureException;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.fakes.FakeNode;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;

@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import harborwatch.api.FakeNode;
-import harborwatch.api.access.Grant;
-import harborwatch.api.access.Role;
-import harborwatch.api.access.Tokens;
 import harborwatch.api.http.ApiConfig;
 import harborwatch.api.http.ApiServer;
 import harborwatch.api.http.Limits;
 import harborwatch.api.standards.CotEndpoints;
+import harborwatch.services.access.Grant;
+import harborwatch.services.access.Role;
+import harborwatch.services.access.Tokens;
+import harborwatch.services.fakes.FakeNode;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import java.io.IOException;

@@ -2,12 +2,15 @@ package harborwatch.api.sensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.FakeNode;
 import harborwatch.control.registry.Tables;
 import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.SensorAlarm;
+import harborwatch.services.sensors.SensorLedger;
+import harborwatch.services.sensors.SensorMemory;
 import harborwatch.stream.cluster.Peers;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -24,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 1 of three watches a sensor that reports to node 2. */
-class SensorWatchTest implements Peers {
+public class SensorWatchTest implements Peers {
     private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
     private volatile Set<Integer> reachable = Set.of(1, 2, 3);
     private volatile Set<String> dead = Set.of();

@@ -2,8 +2,10 @@ package harborwatch.api.sensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.api.FakeNode;
+import harborwatch.api.ingest.RecentBearings;
 import harborwatch.model.Observations;
+import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.LastKnown;
 import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package harborwatch.node.gossip;
 import static harborwatch.node.gossip.Gossip.BEAT_EVERY_MS;
 import static harborwatch.node.gossip.Gossip.DOWN_AFTER_MS;
 
-import harborwatch.api.access.Confirmation;
-import harborwatch.api.access.Freshness;
 import harborwatch.control.state.StateCopy;
+import harborwatch.services.access.Confirmation;
+import harborwatch.services.access.Freshness;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -25,7 +25,7 @@ import harborwatch.stream.shard.CommitListener;
 import harborwatch.stream.shard.Evidence;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
-import harborwatch.stream.shard.ShardReplica;
+import harborwatch.stream.worker.ShardReplica;
 import harborwatch.tracking.pipeline.Tracker;
 import java.io.IOException;
 import java.util.List;

@@ -3,10 +3,10 @@ package harborwatch.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harborwatch.api.access.Tokens;
 import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.model.FormatException;
 import harborwatch.node.config.ClusterFolder.Host;
+import harborwatch.services.access.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

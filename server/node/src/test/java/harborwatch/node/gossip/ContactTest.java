@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Sets;
-import harborwatch.api.access.Confirmation;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
 import harborwatch.control.plan.Placer;
@@ -16,6 +15,7 @@ import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.node.FakeNetwork;
+import harborwatch.services.access.Confirmation;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.testing.KnownBug;
 import java.io.IOException;

@@ -11,46 +11,46 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 
 /** A {@link Submit} at its worker. It may take several steps, and is answered when the last is committed. */
-final class Batch {
-    final Submit submit;
+public final class Batch {
+    public final Submit submit;
     /** When it reached its gateway's socket, by this node's monotonic clock. */
-    final long arrivedAtMs;
+    public final long arrivedAtMs;
     /** The same by the cluster's clock. */
-    final long logTime;
+    public final long logTime;
     /** The rows that are late by their sensor's standard. */
-    final BitSet stale = new BitSet(0);
+    public final BitSet stale = new BitSet(0);
     /** The rows of a sensor in water that it has only just begun to report, which are likely to start tracks. */
-    final BitSet fresh = new BitSet(0);
+    public final BitSet fresh = new BitSet(0);
     /** The first row that no step has taken. */
-    int next;
+    public int next;
     /** How many of its rows would have been admitted as it came. */
-    int wantedRows;
+    public int wantedRows;
     /** How many of those had not been held up before they were sent. */
-    int liveRows;
+    public int liveRows;
     /** How many that this step took needed no work, such as repeats. */
-    int idleRows;
+    public int idleRows;
 
     private final ObservationIds found;
     private final IntArrayList unsavedRows = new IntArrayList();
     private final IntArrayList answers = new IntArrayList();
 
-    Batch(Submit submit, ObservationIds found, long arrivedAtMs, long logTime) {
+    public Batch(Submit submit, ObservationIds found, long arrivedAtMs, long logTime) {
         this.found = found;
         this.submit = submit;
         this.arrivedAtMs = arrivedAtMs;
         this.logTime = logTime;
     }
 
-    int rows() {
+    public int rows() {
         return submit.observations().size();
     }
 
-    boolean isExpired(long nowMs) {
+    public boolean isExpired(long nowMs) {
         return logTime + nowMs - arrivedAtMs > submit.deadline();
     }
 
     /** Has the answer to a question name the other owners of its areas, each after its area. */
-    void referToOwners(CellMap ownership) {
+    public void referToOwners(CellMap ownership) {
         ownership.forOwners(submit.sought().areas(), (area, owner) -> {
             if (owner != submit.shard()) {
                 unsavedRows.add((int) area);
@@ -59,12 +59,12 @@ final class Batch {
         });
     }
 
-    void noteCommitted(IntList rows, IntList theirAnswers) {
+    public void noteCommitted(IntList rows, IntList theirAnswers) {
         unsavedRows.addAll(rows);
         answers.addAll(theirAnswers);
     }
 
-    Answered answer(long sequence, long answeredAt, Thinning thinning) {
+    public Answered answer(long sequence, long answeredAt, Thinning thinning) {
         return new Answered(
                 submit.requestId(),
                 sequence,
@@ -75,7 +75,7 @@ final class Batch {
                 found);
     }
 
-    Dropped dropped() {
+    public Dropped dropped() {
         return new Dropped(submit.requestId(), next > 0);
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
  * The ids that a {@link Repair} has given to tracks. Another shard knows the survivor of a supervisor's merge only by its old
  * id, and may ask any later worker for it.
  */
-final class NewIds {
+public final class NewIds {
     /** Each old id, and then its new one. */
     private final LongArrayList pairs = new LongArrayList(0);
 
@@ -44,14 +44,14 @@ final class NewIds {
         return pairs.isEmpty();
     }
 
-    void tell(Tracking tracker) {
+    public void tell(Tracking tracker) {
         for (int i = 0; i < pairs.size(); i += 2) {
             tracker.noteNewId(pairs.getLong(i), pairs.getLong(i + 1));
         }
     }
 
     /** Gives the id under which a track is among some, which may be its own, or 0. */
-    LongUnaryOperator heirsAmong(TrackTable tracks) {
+    public LongUnaryOperator heirsAmong(TrackTable tracks) {
         var next = new Long2LongOpenHashMap();
         for (int i = 0; i < pairs.size(); i += 2) {
             next.put(pairs.getLong(i), pairs.getLong(i + 1));

@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The committed transfers that are not yet known to be committed by their receivers. */
-final class Outbox {
+public final class Outbox {
     private final SortedMap<Integer, Deque<Transfer>> byReceiver = new TreeMap<>();
     private ShardCounters delivered = ShardCounters.ZERO;
 
@@ -28,22 +28,22 @@ final class Outbox {
         byReceiver.values().removeIf(Deque::isEmpty);
     }
 
-    ShardCounters delivered() {
+    public ShardCounters delivered() {
         return delivered;
     }
 
-    long lastNumber(int receiver) {
+    public long lastNumber(int receiver) {
         Deque<Transfer> transfers = byReceiver.get(receiver);
         long last = transfers == null ? 0 : transfers.getLast().number();
         return Math.max(delivered.get(receiver), last);
     }
 
-    Collection<Transfer> transfersTo(int receiver) {
+    public Collection<Transfer> transfersTo(int receiver) {
         Deque<Transfer> transfers = byReceiver.get(receiver);
         return transfers == null ? List.of() : transfers;
     }
 
-    List<Transfer> transfers() {
+    public List<Transfer> transfers() {
         return byReceiver.values().stream().flatMap(Deque::stream).toList();
     }
 }

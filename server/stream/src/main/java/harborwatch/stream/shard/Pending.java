@@ -23,75 +23,75 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A record that is not yet committed, and all that may be said only once it is. */
-final class Pending {
+public final class Pending {
     /** The rows of a slice that are not saved here, each with its answer. */
-    record Reply(Slice slice, IntList rows, IntList answers) {}
+    public record Reply(Slice slice, IntList rows, IntList answers) {}
 
     /** A part of a backup, and who waits for its commit. */
-    record Restored(byte[] part, CompletableFuture<Void> committed) {}
+    public record Restored(byte[] part, CompletableFuture<Void> committed) {}
 
-    final long previous;
-    final long sequence;
-    final IdSet savedIds = new IdSet();
-    final List<Transfer> transfers = new ArrayList<>();
-    final List<Arrival> arrivals = new ArrayList<>();
-    final List<Reply> replies = new ArrayList<>();
-    final List<Ask> asks = new ArrayList<>();
+    public final long previous;
+    public final long sequence;
+    public final IdSet savedIds = new IdSet();
+    public final List<Transfer> transfers = new ArrayList<>();
+    public final List<Arrival> arrivals = new ArrayList<>();
+    public final List<Reply> replies = new ArrayList<>();
+    public final List<Ask> asks = new ArrayList<>();
     /** One for each query of those, in order, once the record has had its step. */
-    final List<Finding> findings = new ArrayList<>();
+    public final List<Finding> findings = new ArrayList<>();
 
-    final List<ToShard> notices = new ArrayList<>();
-    final List<ClaimQuery> claimQueries = new ArrayList<>();
-    /** See {@link TransferSender#onAppend}. */
-    ShardCounters announced = ShardCounters.ZERO;
+    public final List<ToShard> notices = new ArrayList<>();
+    public final List<ClaimQuery> claimQueries = new ArrayList<>();
+    /** See {@code TransferSender.onAppend}. */
+    public ShardCounters announced = ShardCounters.ZERO;
 
-    final List<RecallQuery> recallQueries = new ArrayList<>();
-    boolean takesTransfers = true;
-    Relays relays = Relays.NONE;
+    public final List<RecallQuery> recallQueries = new ArrayList<>();
+    public boolean takesTransfers = true;
+    public Relays relays = Relays.NONE;
 
     /** The numbers of the forwarded reports that it takes, and by sender the last transfer that had any. */
-    final LongSet forwardedSeqs = new LongOpenHashSet(0);
+    public final LongSet forwardedSeqs = new LongOpenHashSet(0);
 
-    ShardCounters forwardedIn = ShardCounters.ZERO;
+    public ShardCounters forwardedIn = ShardCounters.ZERO;
 
-    Repair repair = Repair.NONE;
+    public Repair repair = Repair.NONE;
 
     @Nullable
-    Doubt doubt;
+    public Doubt doubt;
 
-    long cutAtMs;
+    public long cutAtMs;
     /** Just before the log got it. */
-    long appendedAtNanos;
+    public long appendedAtNanos;
 
-    boolean mayAdmit;
-    boolean overlaps;
-    boolean isOwnershipChecked;
+    public boolean mayAdmit;
+    public boolean overlaps;
+    public boolean isOwnershipChecked;
     /** What can wait, or be left out, should. */
-    boolean meetsFullLinks;
+    public boolean meetsFullLinks;
 
     /** Reports are waiting for those links, so a move's bytes would be taken from theirs. */
-    boolean holdsMovesBack;
+    public boolean holdsMovesBack;
 
     /** Reports are waiting for the worker's time, which a move would free. */
-    boolean hurriesMoves;
+    public boolean hurriesMoves;
 
-    boolean releasesCells;
+    public boolean releasesCells;
 
-    ByteBuffer summaryPiece = ByteBuffer.allocate(0);
+    public ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable
-    Restored restored;
+    public Restored restored;
 
-    Pending(long previous, long sequence) {
+    public Pending(long previous, long sequence) {
         this.previous = previous;
         this.sequence = sequence;
     }
 
-    List<Query> queries() {
+    public List<Query> queries() {
         return asks.stream().flatMap(ask -> ask.queries().stream()).toList();
     }
 
-    boolean restoresAnAlert() {
+    public boolean restoresAnAlert() {
         return !asks.isEmpty() && queries().stream().anyMatch(query -> query.command() instanceof Restore);
     }
 }

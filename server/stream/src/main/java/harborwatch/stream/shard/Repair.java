@@ -29,19 +29,19 @@ import java.util.function.LongSupplier;
  * @param newestElsewhere by track, the highest version that another shard has
  * @param isProven if not, it may well be that nothing was lost
  */
-record Repair(
+public record Repair(
         ShardCounters inFlight,
         ShardCounters confirmed,
         ShardCounters relayed,
         Long2LongMap newestElsewhere,
         long versionSkip,
         boolean isProven) {
-    static final Repair NONE = new Repair(
+    public static final Repair NONE = new Repair(
             ShardCounters.ZERO, ShardCounters.ZERO, ShardCounters.ZERO, new Long2LongOpenHashMap(), 0, false);
 
     private static final double RESTING_MPS = 0.5;
 
-    boolean isDoneBy(ShardCounters received) {
+    public boolean isDoneBy(ShardCounters received) {
         for (int sender = 0; sender < inFlight.shardLimit(); sender++) {
             if (received.get(sender) < inFlight.get(sender)) {
                 return false;
@@ -57,16 +57,16 @@ record Repair(
     }
 
     /** The part of the repair that falls in one record. */
-    final class Part {
+    public final class Part {
         private final LongSupplier newTrackIds;
         private final TrackRows merged = new TrackRows(0);
 
-        Part(LongSupplier newTrackIds) {
+        public Part(LongSupplier newTrackIds) {
             this.newTrackIds = newTrackIds;
         }
 
         /** What the tracker gets for a parcel. */
-        Parcel screen(Delivery delivery, Parcel parcel) {
+        public Parcel screen(Delivery delivery, Parcel parcel) {
             if (delivery.transfer().number() > inFlight.get(delivery.fromShard())) {
                 return parcel;
             }
@@ -77,7 +77,7 @@ record Repair(
         }
 
         /** The rows of a transfer, without those of the tracks that {@link #screen} leaves out: they went on with them. */
-        List<TableRow> screenRows(Delivery delivery, Cargo cargo) {
+        public List<TableRow> screenRows(Delivery delivery, Cargo cargo) {
             if (delivery.transfer().number() > inFlight.get(delivery.fromShard())
                     || !(cargo instanceof Cargo.Tracks sent)) {
                 return cargo.rows();
@@ -98,7 +98,7 @@ record Repair(
             return tracks.version(row) >= newestElsewhere.get(tracks.id(row));
         }
 
-        TrackRows renumber(TrackRows tracks) {
+        public TrackRows renumber(TrackRows tracks) {
             var newIds = new Long2LongOpenHashMap();
             TrackRows raised = tracks.copy();
             for (int row = 0; row < tracks.size(); row++) {
@@ -126,14 +126,14 @@ record Repair(
         }
 
         /** Adds each new id, by the old one. */
-        void listNewIds(Long2LongMap newIds) {
+        public void listNewIds(Long2LongMap newIds) {
             for (int row = 0; row < merged.size(); row++) {
                 newIds.put(merged.id(row), merged.mergedInto(row));
             }
         }
 
         /** Adds the old ids' last rows, and their successors. */
-        void finish(Step step) {
+        public void finish(Step step) {
             for (int row = 0; row < merged.size(); row++) {
                 step.changes().add(merged, row);
                 step.successions().add(new Succession(merged.id(row), merged.mergedInto(row)));

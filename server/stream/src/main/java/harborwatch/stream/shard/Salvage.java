@@ -13,15 +13,15 @@ import java.util.function.LongSupplier;
  * Stands in for a tracker, for what that fails on in a parcel. It ends such a track, whose object gets a new one from its
  * next reports, and applies such an observation to a track of its own that ends at once.
  */
-final class Salvage {
+public final class Salvage {
     private Salvage() {}
 
     /** A parcel's items are its tracks, and then its observations. */
-    static int items(Parcel parcel) {
+    public static int items(Parcel parcel) {
         return parcel.tracks().size() + parcel.forwarded().size();
     }
 
-    static Parcel part(Parcel parcel, IntPredicate isKept) {
+    public static Parcel part(Parcel parcel, IntPredicate isKept) {
         Observations reports = parcel.forwarded();
         var kept = new Observations();
         for (int report = 0; report < reports.size(); report++) {
@@ -32,7 +32,7 @@ final class Salvage {
         return Parcel.bare(part(parcel.tracks(), isKept), kept);
     }
 
-    static TrackRows part(TrackRows tracks, IntPredicate isKept) {
+    public static TrackRows part(TrackRows tracks, IntPredicate isKept) {
         var kept = new TrackRows();
         for (int row = 0; row < tracks.size(); row++) {
             if (isKept.test(row)) {
@@ -42,7 +42,7 @@ final class Salvage {
         return kept;
     }
 
-    static void add(Parcel parcel, Step step, LongSupplier newTrackIds) {
+    public static void add(Parcel parcel, Step step, LongSupplier newTrackIds) {
         TrackRows rows = step.changes();
         for (int sent = 0; sent < parcel.tracks().size(); sent++) {
             int row = rows.add(parcel.tracks(), sent);

@@ -106,12 +106,12 @@ public record ShardContext(
         this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0, () -> 0, Runnable::run);
     }
 
-    long monotonicMs() {
+    public long monotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
     }
 
     /** To the shard's worker, if one is known. */
-    void send(Message.ToShard message) {
+    public void send(Message.ToShard message) {
         int node = directory.leader(message.shard()).node();
         if (node != Directory.Leader.UNKNOWN.node()) {
             network.send(node, message);

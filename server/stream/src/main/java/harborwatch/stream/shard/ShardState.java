@@ -35,44 +35,44 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's committed state, the same on every replica. Only commits change it; the worker just reads it. */
-final class ShardState {
+public final class ShardState {
     private final CommittedTracks tracks = new CommittedTracks();
 
     private final CommittedIds savedIds = new CommittedIds();
 
     private final SortedMap<TableRow.Key, TableRow> tables = new TreeMap<>();
 
-    final Outbox outbox = new Outbox();
-    final NewIds newIds = new NewIds();
-    LogPosition position = LogPosition.START;
-    int level = Levels.FIRST;
-    long epoch;
-    long logTime;
+    public final Outbox outbox = new Outbox();
+    public final NewIds newIds = new NewIds();
+    public LogPosition position = LogPosition.START;
+    public int level = Levels.FIRST;
+    public long epoch;
+    public long logTime;
     /** See {@link Ledger#trackedUntilMs}. */
-    long trackedUntilMs;
+    public long trackedUntilMs;
 
-    long tracksBorn;
-    ShardCounters dependencies = ShardCounters.ZERO;
-    ShardCounters received = ShardCounters.ZERO;
-    CellMap ownership;
-    boolean isOwnershipChecked;
+    public long tracksBorn;
+    public ShardCounters dependencies = ShardCounters.ZERO;
+    public ShardCounters received = ShardCounters.ZERO;
+    public CellMap ownership;
+    public boolean isOwnershipChecked;
     /** A sequence at which the map was as it is now. */
-    long ownershipRevision;
+    public long ownershipRevision;
 
     /** The log time of the last record that followed an outage. No checkpoint has it, since it matters only for seconds. */
-    long resumedAtMs;
+    public long resumedAtMs;
 
-    byte[] sensorModels = {};
-    Relays relays = Relays.NONE;
+    public byte[] sensorModels = {};
+    public Relays relays = Relays.NONE;
 
     @Nullable
-    Doubt doubt;
+    public Doubt doubt;
 
-    ShardState(CellMap foundingCells) {
+    public ShardState(CellMap foundingCells) {
         ownership = foundingCells;
     }
 
-    void apply(Commit commit) {
+    public void apply(Commit commit) {
         // What may be in an unknown format is read before anything changes.
         Ledger ledger = commit.ledger();
         TableChanges changes = commit.tables();
@@ -92,40 +92,40 @@ final class ShardState {
     }
 
     /** The newest row of each track. The table itself, not a copy. */
-    TrackRows tracks() {
+    public TrackRows tracks() {
         return tracks.rows();
     }
 
-    TrackTable trackTable() {
+    public TrackTable trackTable() {
         return tracks.table();
     }
 
     /** The rows of all tables, in the order of their keys. A view. */
-    Collection<TableRow> tables() {
+    public Collection<TableRow> tables() {
         return tables.values();
     }
 
     @Nullable
-    Supplier<Summary> summaryIfDue() {
+    public Supplier<Summary> summaryIfDue() {
         return tracks.summaryIfDue();
     }
 
     /** The set itself, which is up to date only until the next commit. */
-    IdSet savedIds() {
+    public IdSet savedIds() {
         return savedIds.all();
     }
 
     /** The latest tracks to have ended or merged here. */
-    LongList recentlyFinished() {
+    public LongList recentlyFinished() {
         return tracks.recentlyFinished();
     }
 
     /** On a busy shard, as of up to seven seconds ago. */
-    int liveTracks() {
+    public int liveTracks() {
         return tracks.liveCount();
     }
 
-    ShardSnapshot snapshot(int shard) {
+    public ShardSnapshot snapshot(int shard) {
         return new ShardSnapshot(
                 shard,
                 position,
@@ -139,7 +139,7 @@ final class ShardState {
                 List.copyOf(tables()));
     }
 
-    List<InTransit> inTransit() {
+    public List<InTransit> inTransit() {
         var inTransit = new ArrayList<InTransit>();
         for (Transfer transfer : outbox.transfers()) {
             Cargo cargo = Cargo.decode(transfer.cargo());
@@ -154,7 +154,7 @@ final class ShardState {
     }
 
     /** Writes the whole state as it is now, on any thread, as the one record that would build it from nothing. */
-    Consumer<ByteWriter> capture() {
+    public Consumer<ByteWriter> capture() {
         ByteWriter head = new ByteWriter().putByte(StateFormat.VERSION);
         head.putSection(StateFormat.HEAD, body -> {
             body.putLong(position.index()).putVarint(position.sequence());
@@ -188,7 +188,7 @@ final class ShardState {
         };
     }
 
-    static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
+    public static ShardState restore(CellMap foundingCells, byte[] checkpoint) {
         var whole =
                 new ByteReader(OldRecords.isOldCheckpoint(checkpoint) ? OldRecords.checkpoint(checkpoint) : checkpoint);
         whole.expectVersion("a shard's checkpoint", StateFormat.VERSION);

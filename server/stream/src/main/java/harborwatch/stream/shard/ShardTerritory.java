@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
-final class ShardTerritory implements Territory {
+public final class ShardTerritory implements Territory {
     private final int shard;
     private final IntPredicate reachable;
     private CellMap ownership;
     private CellMap hint;
     private long revision;
 
-    ShardTerritory(int shard, CellMap ownership, IntPredicate reachable) {
+    public ShardTerritory(int shard, CellMap ownership, IntPredicate reachable) {
         this.shard = shard;
         this.ownership = ownership;
         this.reachable = reachable;
@@ -27,7 +27,7 @@ final class ShardTerritory implements Territory {
     }
 
     /** The cells that are a shard's by its own map, with the other shard that the hint names for each. */
-    static List<Run> contested(int shard, CellMap ownership, CellMap hint) {
+    public static List<Run> contested(int shard, CellMap ownership, CellMap hint) {
         return Stream.concat(ownership.assigned().stream(), hint.assigned().stream())
                 .flatMap(run -> ownership.runsIn(run.range()).stream())
                 .filter(run -> run.owner() == shard)
@@ -41,20 +41,20 @@ final class ShardTerritory implements Territory {
     }
 
     /** Following its pointers from shard to shard always ends at a cell's owner. */
-    CellMap ownership() {
+    public CellMap ownership() {
         return ownership;
     }
 
-    void assign(CellSet cells, int owner) {
+    public void assign(CellSet cells, int owner) {
         replace(ownership.assign(cells, owner));
     }
 
-    void replace(CellMap corrected) {
+    public void replace(CellMap corrected) {
         ownership = corrected;
         revision++;
     }
 
-    void useHint(CellMap newest) {
+    public void useHint(CellMap newest) {
         if (!hint.equals(newest)) {
             hint = newest;
             revision++;

@@ -9,17 +9,17 @@ import java.util.stream.Stream;
  *
  * @param ifNew the verdict for a row that is timely and no repeat
  */
-record Slice(Batch batch, int from, int to, Verdict ifNew) {
-    int rows() {
+public record Slice(Batch batch, int from, int to, Verdict ifNew) {
+    public int rows() {
         return to - from;
     }
 
-    boolean isLast() {
+    public boolean isLast() {
         return to == batch.rows();
     }
 
     /** Adds this slice to {@code parts}, with the rows {@code [first, end)} refused unless they already are. */
-    void refuse(int first, int end, Verdict verdict, List<Slice> parts) {
+    public void refuse(int first, int end, Verdict verdict, List<Slice> parts) {
         if (first == end || ifNew != Verdict.SAVED) {
             parts.add(this);
             return;
@@ -32,7 +32,7 @@ record Slice(Batch batch, int from, int to, Verdict ifNew) {
                 .forEach(parts::add);
     }
 
-    String sensor(int row) {
+    public String sensor(int row) {
         return batch.submit.observations().sensor[row];
     }
 }

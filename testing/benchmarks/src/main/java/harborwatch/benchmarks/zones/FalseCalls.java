@@ -1,10 +1,7 @@
 package harborwatch.benchmarks.zones;
 
-import harborwatch.api.http.Json;
 import harborwatch.alerts.patrol.DryRun;
 import harborwatch.alerts.rules.Rulebook;
-import harborwatch.api.http.Replies;
-import harborwatch.api.zones.OrderJson;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
@@ -12,6 +9,8 @@ import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.services.Json;
+import harborwatch.services.zones.OrderJson;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracking;

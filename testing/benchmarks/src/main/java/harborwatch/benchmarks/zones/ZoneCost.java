@@ -1,6 +1,5 @@
 package harborwatch.benchmarks.zones;
 
-import harborwatch.api.http.Json;
 import harborwatch.alerts.patrol.Alerter;
 import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.patrol.DryRun;
@@ -8,8 +7,6 @@ import harborwatch.alerts.patrol.Pose;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
-import harborwatch.api.http.Replies;
-import harborwatch.api.zones.OrderJson;
 import harborwatch.checker.offline.OfflineRun;
 import harborwatch.model.Degrees;
 import harborwatch.model.Names;
@@ -18,6 +15,8 @@ import harborwatch.model.Status;
 import harborwatch.model.Succession;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.services.Json;
+import harborwatch.services.zones.OrderJson;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.tracking.Step;

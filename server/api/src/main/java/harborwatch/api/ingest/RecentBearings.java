@@ -1,0 +1,122 @@
+package harborwatch.api.ingest;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
+import harborwatch.api.http.Access;
+import harborwatch.api.http.Endpoints;
+import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
+import harborwatch.model.Aside;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.ObservationCodec;
+import harborwatch.model.Observations;
+import harborwatch.stream.cluster.Peers;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code /v1/bearings}: those that were saved in the last two minutes, for screens. The node that took one tells the others, at
+ * once and at its best effort. All of them are among the stored observations. Thread-safe.
+ */
+public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings {
+    private static final String CHANNEL = "bearings";
+    private static final long KEPT_MS = 120_000;
+    private static final int MOST_OF_A_SENSOR = 16;
+    private static final int MOST_SENSORS = 500;
+
+    record Bearing(
+            String sensor,
+            long seq,
+            long time,
+            double lat,
+            double lon,
+            float bearingDeg,
+            @Nullable Float errDeg,
+            @Nullable String identity) {
+        static Bearing of(Observations rows, int row) {
+            return new Bearing(
+                    rows.sensor[row],
+                    rows.seq[row],
+                    rows.time[row],
+                    Degrees.fromE7(rows.latE7[row]),
+                    Degrees.fromE7(rows.lonE7[row]),
+                    Aside.bearingDeg(rows, row),
+                    Float.isNaN(Aside.errDeg(rows, row)) ? null : Aside.errDeg(rows, row),
+                    Identity.text(rows.identity[row], rows.identityText[row]));
+        }
+    }
+
+    private static final Comparator<Bearing> NEWEST_FIRST = Comparator.comparingLong(Bearing::time)
+            .thenComparingLong(Bearing::seq)
+            .reversed();
+
+    private final Peers peers;
+    private final Supplier<List<Integer>> nodeIds;
+    private final BooleanSupplier areAllowed;
+    private final InstantSource clock;
+    private final Map<String, List<Bearing>> bySensor = CacheBuilder.newBuilder()
+            .concurrencyLevel(1) // Each segment would evict at its own share of the limit.
+            .maximumSize(MOST_SENSORS)
+            .<String, List<Bearing>>build()
+            .asMap();
+
+    public RecentBearings(
+            Peers peers, Supplier<List<Integer>> nodeIds, BooleanSupplier areAllowed, InstantSource clock) {
+        this.peers = peers;
+        this.nodeIds = nodeIds;
+        this.areAllowed = areAllowed;
+        this.clock = clock;
+    }
+
+    @Override
+    public void addTo(Routes routes) {
+        peers.listen(CHANNEL, (_, message) -> keep(ObservationCodec.read(new ByteReader(message))));
+        routes.get("/v1/bearings", Access.READ, request -> Replies.json(request, Map.of("bearings", recent())));
+    }
+
+    @Override
+    public boolean areAllowed() {
+        return areAllowed.getAsBoolean();
+    }
+
+    @Override
+    public void onSaved(Observations bearings) {
+        keep(bearings);
+        byte[] message = ByteWriter.bytesOf(out -> ObservationCodec.write(out, bearings));
+        nodeIds.get().stream()
+                .filter(node -> node != peers.self())
+                .forEach(node -> peers.send(node, CHANNEL, ByteBuffer.wrap(message)));
+    }
+
+    private void keep(Observations rows) {
+        IntStream.range(0, rows.size())
+                .mapToObj(row -> Bearing.of(rows, row))
+                .collect(Collectors.groupingBy(Bearing::sensor))
+                .forEach((sensor, more) -> bySensor.compute(
+                        sensor,
+                        (_, known) -> Stream.concat(known == null ? Stream.of() : known.stream(), more.stream())
+                                .distinct()
+                                .collect(Comparators.least(MOST_OF_A_SENSOR, NEWEST_FIRST))));
+    }
+
+    public List<Bearing> recent() {
+        long oldestMs = clock.millis() - KEPT_MS;
+        return bySensor.values().stream()
+                .flatMap(List::stream)
+                .filter(bearing -> bearing.time >= oldestMs)
+                .sorted(NEWEST_FIRST)
+                .toList();
+    }
+}

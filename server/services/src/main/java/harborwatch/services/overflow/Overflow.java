@@ -1,0 +1,257 @@
+package harborwatch.services.overflow;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.archive.ArchiveException;
+import harborwatch.history.archive.ObjectStore;
+import harborwatch.history.gaps.Period;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.FormatException;
+import harborwatch.services.ApiException;
+import harborwatch.stream.cluster.Peers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The deeds and closed alerts that neither memory nor an archive holds. They are in {@link Bundle}s that never change, and every node's
+ * disk has them all. The registry lists one once a majority has it, so a reader always knows what it lacks. Thread-safe.
+ */
+public final class Overflow {
+    public static final long TEND_EVERY_MS = 10_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Overflow.class);
+    private static final String TABLE = "overflow";
+    private static final String CATCH_UP = "overflow-catch-up";
+    private static final long CATCH_UP_MS = 5_000;
+    private static final int BUNDLE_BYTES = 512 << 10;
+
+    /** A restore may be adding a removed bundle again, so its file goes only after so many rounds. */
+    static final int ROUNDS_UNLISTED = 60;
+
+    /** A file comes before its row, so it is taken for forgotten only after so many. */
+    private static final int ROUNDS_UNKNOWN = 3;
+
+    /** A node that has missed more lists its files again, and they are removed once more. */
+    static final int MOST_REMOVED = 2_000;
+
+    /** The row of a removed bundle has a number instead, which counts up. */
+    private static final String LISTED = "";
+
+    public record Members(Supplier<? extends Collection<Integer>> all, IntPredicate isUp) {
+        Stream<Integer> up() {
+            return all.get().stream().filter(isUp::test);
+        }
+
+        List<Integer> nearestFirst(int self) {
+            return Streams.concat(Stream.of(self), up(), all.get().stream())
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    private record Listed(Map<String, String> table, List<Bundle> bundles) {}
+
+    private final Registry registry;
+    private final Peers peers;
+    private final Members members;
+    private final Copies copies;
+    private final long roomBytes;
+    private final Multiset<String> unlisted = HashMultiset.create();
+    private volatile Listed listed = new Listed(Map.of(), List.of());
+    private CompletableFuture<Void> round = CompletableFuture.allOf();
+
+    /** {@code roomBytes} is for each kind and payer. */
+    public Overflow(Registry registry, ObjectStore disk, Peers peers, Members members, long roomBytes) {
+        this.registry = registry;
+        this.peers = peers;
+        this.members = members;
+        this.roomBytes = roomBytes;
+        copies = new Copies(disk, peers, members);
+        peers.respond(CATCH_UP, (_, _) -> tend().thenApply(_ -> ByteBuffer.allocate(0)));
+    }
+
+    /** By this node's copy of the registry, the oldest first. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object.
+    public List<Bundle> all() {
+        Map<String, String> table = registry.table(TABLE);
+        Listed known = listed;
+        if (known.table != table) {
+            known = new Listed(
+                    table,
+                    listedIn(table).stream()
+                            .map(Bundle::named)
+                            .sorted(Comparator.comparingLong(
+                                    bundle -> bundle.span().from()))
+                            .toList());
+            listed = known;
+        }
+        return known.bundles;
+    }
+
+    public List<Bundle> touching(Bundle.Kind kind, Period span) {
+        return all().stream()
+                .filter(bundle -> bundle.kind() == kind && bundle.span().overlaps(span))
+                .toList();
+    }
+
+    /** A payer's oldest, as far as they are beyond its room. */
+    public List<Bundle> surplus(Bundle.Kind kind, String payer) {
+        return surplus(kind, payer, 1);
+    }
+
+    /** The same for a multiple of that room. */
+    public List<Bundle> surplus(Bundle.Kind kind, String payer, int rooms) {
+        var surplus = new ArrayList<Bundle>();
+        long room = LongMath.saturatedMultiply(roomBytes, rooms);
+        for (Bundle bundle : all().stream()
+                .filter(each -> each.kind() == kind && each.payer().equals(payer))
+                .sorted(Comparator.comparingLong(each -> -each.span().to()))
+                .toList()) {
+            room -= bundle.bytes();
+            if (room < 0) {
+                surplus.add(bundle);
+            }
+        }
+        return surplus;
+    }
+
+    /** Blocks until they are saved. If it throws, some may be. */
+    public <T> void add(
+            Bundle.Kind kind, String payer, List<T> records, Function<T, Period> spanOf, Function<T, byte[]> encoder) {
+        for (Iterator<T> left = records.iterator(); left.hasNext(); ) {
+            var out = new ByteWriter();
+            var span = new Period(Long.MAX_VALUE, 0);
+            while (left.hasNext() && out.size() < BUNDLE_BYTES) {
+                T next = left.next();
+                out.putBlob(encoder.apply(next));
+                span = span.spanning(spanOf.apply(next));
+            }
+            byte[] content = out.toBytes();
+            add(Bundle.of(kind, payer, new Period(Math.max(0, span.from()), span.to()), content), content);
+        }
+    }
+
+    /** The same for one from a backup. */
+    public void add(Bundle bundle, byte[] content) {
+        if (!bundle.isMadeOf(content)) {
+            throw new FormatException(bundle.name() + " is damaged");
+        }
+        copies.spread(bundle, content);
+        registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of()).join();
+    }
+
+    /** Blocks. Empty if no member has it any more. Throws if one that may have it does not answer. */
+    public Optional<byte[]> contentOf(Bundle bundle) {
+        return copies.find(bundle);
+    }
+
+    /** The same, record by record. False if it is lost. */
+    public boolean read(Bundle bundle, Consumer<byte[]> reader) {
+        Optional<byte[]> content = contentOf(bundle);
+        for (var in = new ByteReader(content.orElse(new byte[0])); in.remaining() > 0; ) {
+            reader.accept(in.getBlob());
+        }
+        return content.isPresent();
+    }
+
+    /** Blocks. */
+    public void remove(List<Bundle> bundles) {
+        Map<String, Long> removed = Maps.transformValues(
+                Maps.filterValues(registry.table(TABLE), row -> !row.equals(LISTED)), Long::valueOf);
+        String number = Long.toString(removed.values().stream().reduce(0L, Math::max) + 1);
+        Set<String> forgotten = removed.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .limit(Math.max(0, removed.size() + bundles.size() - MOST_REMOVED))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        registry.update(TABLE, Maps.toMap(Lists.transform(bundles, Bundle::name), _ -> number), forgotten)
+                .join();
+    }
+
+    /** Completes once every node that is up and stays has them all, so that one may leave. */
+    public CompletableFuture<Void> doWithout(int leaver) {
+        return CompletableFuture.allOf(members.up()
+                .filter(node -> node != leaver && members.isUp.test(leaver) && !all().isEmpty())
+                .map(node -> peers.request(node, CATCH_UP, ByteBuffer.allocate(0), CATCH_UP_MS)
+                        .exceptionally(_ -> {
+                            throw new ApiException(
+                                    503, "node " + node + " is still copying old deeds and alerts; try again");
+                        }))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** For each node to call every {@link #TEND_EVERY_MS}. It copies what the node lacks, lists what only disks have, and deletes what has been removed. */
+    public synchronized CompletableFuture<Void> tend() {
+        if (round.isDone()) {
+            round = CompletableFuture.runAsync(this::catchUp, Thread::startVirtualThread);
+        }
+        return round;
+    }
+
+    private void catchUp() {
+        Set<String> held = Sets.filter(copies.names(), Bundle::isName);
+        if (!held.equals(listedIn(registry.table(TABLE)))) {
+            registry.sync().join();
+        }
+        Map<String, String> table = registry.table(TABLE);
+        Set<String> wanted = listedIn(table);
+        Set<String> spare = Sets.difference(held, wanted).immutableCopy();
+        unlisted.retainAll(spare);
+        unlisted.addAll(spare);
+        RuntimeException failure = null;
+        for (String name : Sets.union(Sets.difference(wanted, held), spare)) {
+            try {
+                Bundle bundle = Bundle.named(name);
+                if (wanted.contains(name)) {
+                    copies.find(bundle).ifPresent(content -> copies.keep(bundle, content));
+                } else if (!table.containsKey(name) && unlisted.count(name) >= ROUNDS_UNKNOWN) {
+                    copies.find(bundle).ifPresent(content -> listAgain(bundle, content));
+                } else if (unlisted.count(name) >= ROUNDS_UNLISTED) {
+                    copies.delete(name);
+                }
+            } catch (CompletionException | ArchiveException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            LOG.warn("overflow-behind reason=\"{}\"", failure.getMessage());
+            throw failure;
+        }
+    }
+
+    /** The registry may have gone back to old disks, and this be the last copy. */
+    private void listAgain(Bundle bundle, byte[] content) {
+        copies.spread(bundle, content);
+        var unknown = new Registry.Expected(TABLE, bundle.name(), null);
+        registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of(), List.of(unknown))
+                .join();
+    }
+
+    private static Set<String> listedIn(Map<String, String> table) {
+        return Maps.filterValues(table, LISTED::equals).keySet();
+    }
+}

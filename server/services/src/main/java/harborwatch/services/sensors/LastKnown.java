@@ -1,0 +1,131 @@
+package harborwatch.services.sensors;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import harborwatch.control.registry.Registry;
+import harborwatch.model.Aside;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.Observations;
+import harborwatch.services.Json;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Each identity's newest late position, in the controller's registry. Past its limit, the oldest go. */
+public record LastKnown(Registry registry, InstantSource clock) {
+    public static final long KEPT_MS = Duration.ofDays(1).toMillis();
+
+    private static final String TABLE = "last-known";
+    private static final int MOST = 20_000;
+    private static final int MOST_IN_A_CHANGE = 250;
+    private static final int TRIES = 4;
+
+    /** A row is these as a JSON array, so a new one goes last. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Position(
+            long time,
+            int latE7,
+            int lonE7,
+            @Nullable Float speedMps,
+            @Nullable Float courseDeg) {
+        static Position of(Observations rows, int row) {
+            return new Position(
+                    Aside.measuredMs(rows, row),
+                    rows.latE7[row],
+                    rows.lonE7[row],
+                    Float.isNaN(rows.speedMps[row]) ? null : rows.speedMps[row],
+                    Float.isNaN(rows.courseDeg[row]) ? null : rows.courseDeg[row]);
+        }
+
+        static Position decode(String row) {
+            return Json.MAPPER.readValue(row, Position.class);
+        }
+    }
+
+    /** The rows of an earlier table that are newer than another's, as far as a table has room for them. */
+    public static List<Map.Entry<String, String>> lostBetween(Map<String, String> earlier, Map<String, String> now) {
+        var both = new HashMap<>(now);
+        earlier.forEach((identity, row) -> both.merge(
+                identity, row, BinaryOperator.maxBy(Comparator.comparingLong(one -> Position.decode(one).time))));
+        both.keySet().removeAll(oldestIn(both, Math.max(0, both.size() - MOST)));
+        return both.entrySet().stream()
+                .filter(row -> !row.getValue().equals(now.get(row.getKey())))
+                .toList();
+    }
+
+    /** By identity. */
+    public Map<String, Position> in(Bbox box) {
+        long oldestMs = clock.millis() - KEPT_MS;
+        var found = new TreeMap<String, Position>();
+        registry.table(TABLE).forEach((identity, row) -> {
+            Position position = Position.decode(row);
+            if (position.time >= oldestMs && box.contains(position.latE7, position.lonE7)) {
+                found.put(identity, position);
+            }
+        });
+        return found;
+    }
+
+    /** The rows have identities, and may be in any order. */
+    public CompletableFuture<Void> note(Observations rows) {
+        var newest = new HashMap<String, Position>();
+        for (int row = 0; row < rows.size(); row++) {
+            newest.merge(
+                    Identity.text(rows.identity[row], rows.identityText[row]),
+                    Position.of(rows, row),
+                    BinaryOperator.maxBy(Comparator.comparingLong(Position::time)));
+        }
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (var part : Iterables.partition(newest.entrySet(), MOST_IN_A_CHANGE)) {
+            done = done.thenCompose(_ -> write(part, TRIES));
+        }
+        return done;
+    }
+
+    /** Refused if another node has meanwhile written one of them, which may be newer. */
+    private CompletableFuture<Void> write(List<Map.Entry<String, Position>> positions, int tries) {
+        return registry.sync()
+                .thenComposeAsync(_ -> replaceOlder(positions))
+                .exceptionallyCompose(
+                        failure -> tries > 1 ? write(positions, tries - 1) : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Void> replaceOlder(List<Map.Entry<String, Position>> positions) {
+        Map<String, String> table = registry.table(TABLE);
+        var puts = new HashMap<String, String>();
+        var expected = new ArrayList<Registry.Expected>();
+        for (Map.Entry<String, Position> entry : positions) {
+            String before = table.get(entry.getKey());
+            if (before == null || Position.decode(before).time < entry.getValue().time) {
+                puts.put(entry.getKey(), Json.MAPPER.writeValueAsString(entry.getValue()));
+                expected.add(new Registry.Expected(TABLE, entry.getKey(), before));
+            }
+        }
+        int excess = Sets.union(table.keySet(), puts.keySet()).size() - MOST;
+        Set<String> removals =
+                excess <= 0 ? Set.of() : oldestIn(Maps.filterKeys(table, key -> !puts.containsKey(key)), excess);
+        return puts.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, puts, removals, expected);
+    }
+
+    private static Set<String> oldestIn(Map<String, String> table, int count) {
+        return table.entrySet().stream()
+                .map(row -> Map.entry(row.getKey(), Position.decode(row.getValue()).time))
+                .sorted(Map.Entry.comparingByValue())
+                .limit(count)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+}

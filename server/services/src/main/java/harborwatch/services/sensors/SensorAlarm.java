@@ -1,0 +1,54 @@
+package harborwatch.services.sensors;
+
+import harborwatch.model.alert.AlertCommand.DeadSensors;
+import harborwatch.stream.gateway.AlertDesk;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Tells the alerts which sensors are dead. Thread-safe. */
+public final class SensorAlarm {
+    /** How often the sensors must be reviewed. */
+    public static final long WATCH_MS = 5_000;
+
+    /** In a storm, sound feeds fall silent for up to 40 s. */
+    public static final long DEAD_AFTER_MS = 45_000;
+
+    private final AlertDesk desk;
+    private long listenedMs;
+    private long listeningSinceMs;
+
+    public SensorAlarm(AlertDesk desk) {
+        this.desk = desk;
+    }
+
+    /** Call it regularly on every node. After an outage or a leap of the clock, all sensors seem to have been silent. */
+    public synchronized void noteListening(long nowMs) {
+        listeningSinceMs = Math.abs(nowMs - listenedMs) > 3 * WATCH_MS ? nowMs : listeningSinceMs;
+        listenedMs = nowMs;
+    }
+
+    /** This node cannot hear most of the others. */
+    public synchronized void noteDeaf(long nowMs) {
+        listeningSinceMs = nowMs;
+    }
+
+    /** Each call says all, so one that fails needs no repeat. */
+    public void tell(Stream<SensorHealth> silent, long nowMs) {
+        if (hasListenedLongEnough(nowMs)) {
+            var dead = new TreeMap<String, Long>();
+            silent.filter(sensor -> silenceOf(sensor) > DEAD_AFTER_MS)
+                    .forEach(sensor -> dead.put(sensor.sensor(), nowMs - silenceOf(sensor)));
+            var _ = desk.submit(List.of(new DeadSensors(dead)));
+        }
+    }
+
+    private synchronized boolean hasListenedLongEnough(long nowMs) {
+        return nowMs - listeningSinceMs >= DEAD_AFTER_MS;
+    }
+
+    private static long silenceOf(SensorHealth sensor) {
+        return Objects.requireNonNullElse(sensor.traffic().silentMs(), 0L);
+    }
+}

@@ -1,0 +1,59 @@
+package harborwatch.stream.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.tracking.Tracking;
+import harborwatch.tracking.pipeline.Tracker;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Test;
+
+/** Distress and refusals wait for the step that is running, so no amount of upkeep may make that long. */
+class StarvedStepTest {
+    private static final long TERM = 1;
+    private static final int PLOTS = 400;
+
+    private long starvedMs;
+    private final ShardRig rig = new ShardRig((territory, ids) -> starved(new Tracker(territory, ids)));
+
+    @Test
+    void reviewsThatDoNotFitAStepAreMadeSoonAfter() {
+        rig.replica.onLeader(TERM);
+        rig.submit(1, rig.reports("radar", 0, PLOTS, 0));
+        rig.verdicts(TERM, 1, PLOTS);
+        assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(PLOTS);
+
+        while (ended() == 0) {
+            step();
+        }
+
+        starvedMs = 600;
+        rig.nowMs += 1_000;
+        int before = ended();
+        step();
+        assertThat(ended() - before).isBetween(1, PLOTS / 10);
+        assertThat(ended()).isLessThan(PLOTS / 2);
+
+        long untilMs = rig.nowMs + 2_000;
+        while (rig.nowMs < untilMs) {
+            step();
+        }
+        assertThat(ended()).isEqualTo(PLOTS);
+    }
+
+    private void step() {
+        rig.tick();
+        rig.commitAppended(TERM);
+    }
+
+    private int ended() {
+        return PLOTS - rig.replica.snapshot().tracks().size();
+    }
+
+    private Tracking starved(Tracking real) {
+        return (Tracking) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
+                    rig.nowMs += method.getName().equals("finishStep") ? starvedMs : 0;
+                    return method.invoke(real, arguments);
+                });
+    }
+}
