@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: data
 - Found by: an independent test of access
-- Test: `DeedsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
+- Test: `AuditEventsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
 
 Each item has its own query, and so counted as another export. [The same fix](export-missing-from-audit.md) takes the items for parts of one.

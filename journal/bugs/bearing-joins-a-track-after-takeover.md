@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: picture
 - Found by: an independent check of clients' records
-- Test: `AsidesTest.theTrackOfABearingOrALatePositionTakesNoPlotAfterATakeover`
+- Test: `UntrackedReportsTest.theTrackOfABearingOrALatePositionTakesNoPlotAfterATakeover`
 
 Such a report is listed on a track of its own, which the next step ends. Only the worker's memory said which tracks those were. Its successor took them for first plots with an error of 1 m,
 so a boat beside a direction finder had the bearing among its observations.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: picture
 - Found by: a review of 0.9.0
-- Test: `AsidesTest`
+- Test: `UntrackedReportsTest`
 
 Unknown keys of a report are ignored, and `bearing_deg` was one. So `lat` and `lon`, which are then the sensor's own, were tracked as an object.
 

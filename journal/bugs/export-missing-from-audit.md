@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
+- Test: `AuditEventsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
 
 Any request like one of the last ten minutes was left out, whether or not that had succeeded, and whether or not this was a further page.
 

@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.theStartOfALargeChangeIsLogged`
+- Test: `AuditEventsTest.theStartOfALargeChangeIsLogged`
 
 Such a body was too large to parse on an event loop, and was left out. `DeedText` now reads only the start that it keeps.

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: data
 - Found by: an independent test of disks and clocks
-- Test: `AsidesTest.theyAreStoredAndShownButMakeAndMoveNoTrack`
+- Test: `UntrackedReportsTest.theyAreStoredAndShownButMakeAndMoveNoTrack`
 
 Each attempt got a random `seq`, since its time of arrival makes it another report. The `seq` is now a hash of the sender's `seq` and the content, so the worker's saved ids know a repeat.
 The sender's own `seq` would not do: senders have been free to give every late position the same one.

@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.aSearchForPassagesIsOneDeedForEachShape`
+- Test: `AuditEventsTest.aSearchForPassagesIsOneDeedForEachShape`
 
 Its shape comes by POST. [The list of granted exports](export-missing-from-audit.md) now compares the bodies' hashes too.

@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.aTokenThatIsGivenInPlaceOfItsIdIsNotLogged`
+- Test: `AuditEventsTest.aTokenThatIsGivenInPlaceOfItsIdIsNotLogged`
 
 Only the query and the body were filtered. That route's parameter is now logged only if it has an id's form, and an issued token is masked wherever it stands.

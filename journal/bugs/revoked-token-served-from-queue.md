@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.whatWaitsItsTurnIsNotDoneOnceItsTokenIsRevoked`
+- Test: `AuditEventsTest.whatWaitsItsTurnIsNotDoneOnceItsTokenIsRevoked`
 
 Behind fifty costly previews, a search and a zone waited for up to 48 s, and were carried out after the revocation had been confirmed. The token was last checked when the body had come, and only a GET counted as a read.
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.noSecretIsLoggedUnderAnyName`
+- Test: `AuditEventsTest.noSecretIsLoggedUnderAnyName`
 
 A deed is logged before its body is checked, and only six exact keys were taken out. So `clientSecret` got 400, and was shown to every supervisor.
 

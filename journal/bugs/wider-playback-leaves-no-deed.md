@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: access
 - Found by: an independent test of access
-- Test: `DeedsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
+- Test: `AuditEventsTest.onlyAFurtherPageOfAGrantedExportIsNoDeed`
 
 `LoggedExports` read such a time as 0, so any number passed for a later page. It now reads it as the endpoint does.

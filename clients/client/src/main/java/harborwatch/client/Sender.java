@@ -186,15 +186,15 @@ public final class Sender implements AutoCloseable {
             lane.takeOverdue(clock.millis())
                     .forEach(part ->
                             shedding.add(part, "the cluster is taking observations more slowly than they come"));
-            long strainedAt = lane.isBehind(clock.millis()) ? clock.millis() : overloadAt;
-            boolean isHurried = Deadline.isShort(strainedAt, clock.millis());
+            long overloadedAt = lane.isBehind(clock.millis()) ? clock.millis() : overloadAt;
+            boolean isHurried = Deadline.isShort(overloadedAt, clock.millis());
             for (List<Part> parts = lane.takeRequest(clock.millis(), isHurried);
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis(), isHurried)) {
                 ship(
                         new Shipment(
                                 parts,
-                                Deadline.of(parts, strainedAt, clock.millis(), routes.timeAt(monotonicMs())),
+                                Deadline.of(parts, overloadedAt, clock.millis(), routes.timeAt(monotonicMs())),
                                 rows -> noteOverload(lane, rows)),
                         lane,
                         nodes.choose(routes.addresses().get(worker)));

@@ -35,9 +35,9 @@ final class Queries {
     private final Calls calls;
     private final Canceller canceller;
     private final SensorAlerts sensors;
-    private final LongPredicate pledges;
+    private final LongPredicate appliesVersion;
 
-    /** {@code pledges} promises an edition of the rules, unless this node has yet to get it. */
+    /** {@code appliesVersion} promises an edition of the rules, unless this node has yet to get it. */
     Queries(
             Cases cases,
             RuleAlerts rules,
@@ -47,8 +47,8 @@ final class Queries {
             Calls calls,
             Canceller canceller,
             SensorAlerts sensors,
-            LongPredicate pledges) {
-        this.pledges = pledges;
+            LongPredicate appliesVersion) {
+        this.appliesVersion = appliesVersion;
         this.sensors = sensors;
         this.cases = cases;
         this.rules = rules;
@@ -72,7 +72,7 @@ final class Queries {
                 yield ruled(new Ruling(Result.DONE, null));
             }
             case AlertCommand.Heed(long edition) ->
-                pledges.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of());
+                appliesVersion.test(edition) ? ruled(new Ruling(Result.DONE, null)) : found(List.of());
             case AlertCommand.ArchiveTrouble(var problem) -> {
                 sensors.followArchive(problem, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));

@@ -5,7 +5,7 @@ public final class Table {
     public static final int CASES = 2;
     static final int CANCELLATIONS = 3;
     static final int MAIL = 4;
-    static final int PLEDGE = 5;
+    static final int APPLIED_RULE_VERSION = 5;
     static final int RULE_CASES = 6;
     public static final int CONTACTS = 7;
     public static final int RECEIVERS = 8;

@@ -105,7 +105,7 @@ public final class Watch {
                 calls,
                 canceller,
                 new SensorAlerts(cases, newIds),
-                this::pledge);
+                this::applyRuleVersion);
     }
 
     public Patrol patrol() {
@@ -187,10 +187,10 @@ public final class Watch {
         }
     }
 
-    private boolean pledge(long edition) {
+    private boolean applyRuleVersion(long edition) {
         boolean isHere = rules.patrol.edition() >= edition;
         if (isHere) {
-            Pledge.raise(shard, tables, edition);
+            AppliedRuleVersion.raise(shard, tables, edition);
         }
         return isHere;
     }

@@ -56,7 +56,7 @@ final class Coast {
     boolean forgets;
 
     /** As between shards that run 0.12.0, for the questions that it passes over. */
-    boolean losesBulletins;
+    boolean losesNeighbourSummaries;
 
     long versionSkip;
 
@@ -297,7 +297,7 @@ final class Coast {
         private final TrackRows arriving = new TrackRows();
         private final LongList released = new LongArrayList();
         private final TrackTable committed = new TrackTable();
-        private final Map<Integer, byte[]> bulletins = new TreeMap<>();
+        private final Map<Integer, byte[]> neighbourSummaries = new TreeMap<>();
         private long steppedMs;
         private @Nullable Watch watch;
         private List<Finding> findings = List.of();
@@ -325,10 +325,10 @@ final class Coast {
             released.forEach((long track) -> committed.remove(track));
             watch.patrol().noteReleased(released.toLongArray());
             watch.patrol().noteArriving(arriving);
-            if (!losesBulletins) {
-                bulletins.forEach(watch.patrol()::receive);
+            if (!losesNeighbourSummaries) {
+                neighbourSummaries.forEach(watch.patrol()::receive);
             }
-            bulletins.clear();
+            neighbourSummaries.clear();
             tables.follow(changes, successions);
             findings =
                     watch.step(new Turn(++sequence, nowMs, changes, applied, successions, queries, versionSkip), this);
@@ -346,7 +346,8 @@ final class Coast {
                     puts.stream().mapToLong(row -> row.payload().length).sum());
             AlertRows.in(puts).forEach(this::check);
             watch.patrol()
-                    .post((bulletin, receiver) -> shards.get(receiver).bulletins.put(number, bulletin));
+                    .post((neighbourSummary, receiver) ->
+                            shards.get(receiver).neighbourSummaries.put(number, neighbourSummary));
             committed.apply(changes);
             released.clear();
             arriving.clear();

@@ -648,7 +648,7 @@ final class RuleAlertsTest {
     }
 
     private void hearBrieflyBesideSilentShards(String identity) {
-        coast.losesBulletins = true;
+        coast.losesNeighbourSummaries = true;
         order(zone(0, Cause.ENTER));
         sailing(2, SHIP, 50_000);
         Ship brief = coast.ship(0, identity, 0);

@@ -43,7 +43,7 @@ public interface Cluster {
     CompletableFuture<Void> await(Predicate<Topology> test, long timeoutMs);
 
     /** Takes the operator's word that a node's disk is current. Gives the number of replicas that were waiting. */
-    CompletableFuture<Integer> vouch(int node);
+    CompletableFuture<Integer> recoverUnsafely(int node);
 
     /** False until this node has heard enough clocks to know the cluster's time. */
     boolean knowsTime();

@@ -54,7 +54,7 @@ public final class Controller implements LogMachine {
     /** Any later, and the caller would have given up on the reply, and sent the request again. */
     private static final long DECIDE_WITHIN_MS = 1500;
 
-    /** A vouch skips at least so many terms, and so begins a new era. */
+    /** An unsafe recovery skips at least so many terms, and so begins a new era. */
     private static final long TERMS_IN_AN_ERA = 100_000;
 
     /** A version's high bits hold the second of its last leap, and these count the changes since. */
@@ -93,7 +93,7 @@ public final class Controller implements LogMachine {
     private final Receipts receipts = new Receipts();
     private ClusterState state;
     private @Nullable Term leading;
-    /** Only a restart or a vouch can rewind the log, so it is known to be whole while this era lasts. */
+    /** Only a restart or an unsafe recovery can rewind the log, so it is known to be whole while this era lasts. */
     private long wholeInEra = -1;
 
     public Controller(ReplicatedLog log, Context context) {

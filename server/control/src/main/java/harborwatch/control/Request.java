@@ -148,7 +148,7 @@ public sealed interface Request {
     /**
      * A node says what it runs.
      *
-     * @param level the highest that it has seen. Only a controller that a vouch has rewound is below that.
+     * @param level the highest that it has seen. Only a controller that an unsafe recovery has rewound is below that.
      */
     record Declare(int node, Upgrade.Program program, int level) implements Request {
         static final int TAG = 5;

@@ -12,7 +12,7 @@ import harborwatch.stream.log.ReplicatedLog;
 
 /** The registry's limits. Each table has room of its own, so that none can crowd out another. */
 final class Room {
-    /** Of what the tables share below level 3, this much is only for tokens and deeds. */
+    /** Of what the tables share below level 3, this much is only for tokens and audit events. */
     private static final int RESERVED_CHARS = 1 << 20;
 
     /** The rest is for lengths, wide characters and the topology. */

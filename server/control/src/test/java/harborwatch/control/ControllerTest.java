@@ -313,7 +313,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     @ParameterizedTest
     @ValueSource(ints = {Levels.SECOND, Levels.THIRD})
-    void noFullTableKeepsATokenFromBeingRevokedOrThatDeedFromBeingLogged(int level) {
+    void noFullTableKeepsATokenFromBeingRevokedOrThatAuditEventFromBeingLogged(int level) {
         String brim = "x".repeat(Registry.MAX_CHARS - 1);
         copy.install(stateAt(level, Map.of(Tables.TOKENS, Map.of("a", brim))));
 

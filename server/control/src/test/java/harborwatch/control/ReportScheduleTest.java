@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardReport;
@@ -40,7 +40,7 @@ final class ReportScheduleTest {
     }
 
     private static ShardReport report(CellMap cells) {
-        var load = new ShardReport.Load(1, 0.1f, 0, false, new long[] {LEAF}, StrainedAreas.NONE);
+        var load = new ShardReport.Load(1, 0.1f, 0, false, new long[] {LEAF}, OverloadedAreas.NONE);
         return new ShardReport(5, 1, LogPosition.START, 0, 0, 0, cells, load);
     }
 }

@@ -4,7 +4,7 @@ import harborwatch.history.archive.AlertLayout;
 import harborwatch.history.archive.Archive;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.history.archive.ArchiveSettings;
-import harborwatch.history.archive.DeedShelf;
+import harborwatch.history.archive.AuditShelf;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
@@ -161,8 +161,8 @@ public final class Archiver {
         return AlertLayout.awaited(archive, cluster, closed);
     }
 
-    public DeedShelf deeds() {
-        return new DeedShelf(archive, cluster, settings);
+    public AuditShelf auditEvents() {
+        return new AuditShelf(archive, cluster, settings);
     }
 
     /** Does what is due. False if more is due at once. */

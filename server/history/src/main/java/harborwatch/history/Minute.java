@@ -38,7 +38,7 @@ final class Minute {
     private static final int USUAL_IDENTITY = 5;
     private static final int SKIMMED_AT = 6;
     private static final int USUAL_LOOK = 7;
-    // After a vouch, an epoch needs more than one number.
+    // After an unsafe recovery, an epoch needs more than one number.
     private static final int EPOCH_HIGH = 8;
 
     /** In place of an identity: the track's rows must be recorded whole, until one is. */

@@ -53,7 +53,7 @@ public final class ShardHistory implements CommitListener {
     private @Nullable MinuteWriter writer;
     private long writingFrom;
     private boolean isLoaded;
-    private boolean followsVouch;
+    private boolean followsUnsafeRecovery;
     private volatile boolean isWorker;
     private volatile @Nullable Inventory inventory;
     private volatile Settled settled = Settled.NOTHING;
@@ -85,17 +85,17 @@ public final class ShardHistory implements CommitListener {
     }
 
     @Override
-    public void onVouch() {
-        followsVouch = true;
+    public void onUnsafeRecovery() {
+        followsUnsafeRecovery = true;
     }
 
     @Override
     public void onCommit(Commit commit) {
-        if (followsVouch && timeline.logTime() > 0) {
+        if (followsUnsafeRecovery && timeline.logTime() > 0) {
             var unknown = new Period(timeline.logTime() + 1, commit.logTime() - 1);
             origin = new Origin(origin.gaps().and(Gaps.outage(unknown)), origin.asOf());
         }
-        followsVouch = false;
+        followsUnsafeRecovery = false;
         if (!isLoaded) {
             stored.load();
             isLoaded = true;

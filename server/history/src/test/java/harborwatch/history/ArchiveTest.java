@@ -23,7 +23,6 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
@@ -32,6 +31,7 @@ import harborwatch.model.ObservationJson;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
@@ -604,7 +604,7 @@ class ArchiveTest {
         coast.holds = Optional.of(List.of(new Extent(MIDDLE_ROW, new Period(minute(1), minute(3)))));
         coast.run(80);
         TrackedObservations late = coast.archived.shards.getFirst().observations;
-        Aside.setLate(
+        UntrackedReport.setLate(
                 late.rows(),
                 late.rows().add("satellite", 1, minute(2), Degrees.toE7(39.2), Degrees.toE7(23)),
                 coast.now);

@@ -176,7 +176,7 @@ class RecorderTest {
         if (status == Status.MERGED) {
             rows.setMergedInto(row, any);
         } else if (any != 0) {
-            rows.setMemo(row, new ByteWriter().putLong(any));
+            rows.setTrackerState(row, new ByteWriter().putLong(any));
         }
         rows.setCondition(
                 row,

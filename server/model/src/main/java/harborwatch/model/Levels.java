@@ -14,6 +14,9 @@ public record Levels(int lowest, int highest) {
     /** That of 0.13.0. */
     public static final int THIRD = 3;
 
+    /** That of 0.14.0. */
+    public static final int FOURTH = 4;
+
     /** Raise the highest in a release that writes anything which the one before cannot read, and keep that one's in the range. */
     public static final Levels OWN = new Levels(FIRST, THIRD);
 

@@ -69,13 +69,13 @@ public final class ObservationJson {
     private static void writeFields(JsonBytes out, Observations batch, int row) {
         out.put(ObservationField.SENSOR.key).putString(batch.sensor[row]);
         out.put(ObservationField.SEQ.key).putNumber(batch.seq[row]);
-        out.put(ObservationField.TIME.key).putNumber(Aside.measuredMs(batch, row));
+        out.put(ObservationField.TIME.key).putNumber(UntrackedReport.measuredMs(batch, row));
         out.put(ObservationField.LAT.key).putDegrees(batch.latE7[row]);
         out.put(ObservationField.LON.key).putDegrees(batch.lonE7[row]);
         writeIfPresent(out, ObservationField.ERR_M, batch.errM[row]);
-        if (Aside.isBearing(batch, row)) {
-            writeIfPresent(out, ObservationField.BEARING_DEG, Aside.bearingDeg(batch, row));
-            writeIfPresent(out, ObservationField.ERR_DEG, Aside.errDeg(batch, row));
+        if (UntrackedReport.isBearing(batch, row)) {
+            writeIfPresent(out, ObservationField.BEARING_DEG, UntrackedReport.bearingDeg(batch, row));
+            writeIfPresent(out, ObservationField.ERR_DEG, UntrackedReport.errDeg(batch, row));
         } else {
             writeIfPresent(out, ObservationField.ERR_MINOR_M, batch.errMinorM[row]);
             writeIfPresent(out, ObservationField.ERR_AXIS_DEG, batch.errAxisDeg[row]);
@@ -84,14 +84,14 @@ public final class ObservationJson {
         writeIfPresent(out, ObservationField.ERR_ALT_M, batch.errAltM[row]);
         writeIfPresent(out, ObservationField.SPEED_MPS, batch.speedMps[row]);
         writeIfPresent(out, ObservationField.COURSE_DEG, batch.courseDeg[row]);
-        if (Aside.isLate(batch, row)) {
+        if (UntrackedReport.isLate(batch, row)) {
             out.put(RECEIVED).putNumber(batch.time[row]);
         } else if (batch.scan[row] != Observations.NO_SCAN) {
             out.put(ObservationField.SCAN.key).putNumber(batch.scan[row]);
         }
-        if (Aside.kindOf(batch, row) != Kind.UNKNOWN) {
+        if (UntrackedReport.kindOf(batch, row) != Kind.UNKNOWN) {
             out.put(ObservationField.KIND.key)
-                    .putString(Aside.kindOf(batch, row).label());
+                    .putString(UntrackedReport.kindOf(batch, row).label());
         }
         String identity = Identity.text(batch.identity[row], batch.identityText[row]);
         if (identity != null) {

@@ -123,7 +123,7 @@ public final class ObservationReader {
                     ObservationField.ALL[Integer.numberOfTrailingZeros(~present)].label + " is missing");
         }
         if (!Float.isNaN(bearingDeg)) {
-            Aside.setBearing(into, row, bearingDeg, errDeg);
+            UntrackedReport.setBearing(into, row, bearingDeg, errDeg);
         }
         rules.enforceNext(into, row);
     }

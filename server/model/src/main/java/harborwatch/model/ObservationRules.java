@@ -94,7 +94,7 @@ public final class ObservationRules {
         LAT.check(Degrees.fromE7(batch.latE7[row]));
         LON.check(Degrees.fromE7(batch.lonE7[row]));
         ERR.check(batch.errM[row]);
-        if (Aside.isBearing(batch, row)) {
+        if (UntrackedReport.isBearing(batch, row)) {
             checkBearing(batch, row);
         } else {
             enforceEllipse(batch, row);
@@ -109,7 +109,7 @@ public final class ObservationRules {
         if (batch.hasSignalAge(row)) {
             SIGNAL_AGE.check((long) batch.signalAgeMs[row]);
         }
-        if (batch.kind[row] < 0 || (batch.kind[row] & ~Aside.BEARING) >= KINDS) {
+        if (batch.kind[row] < 0 || (batch.kind[row] & ~UntrackedReport.BEARING) >= KINDS) {
             throw new FormatException("kind code " + batch.kind[row] + " is not known");
         }
         if (!Condition.isValid(batch.condition[row])) {
@@ -122,11 +122,11 @@ public final class ObservationRules {
     }
 
     private static void checkBearing(Observations batch, int row) {
-        if (Float.isNaN(Aside.bearingDeg(batch, row))) {
+        if (Float.isNaN(UntrackedReport.bearingDeg(batch, row))) {
             throw new FormatException("bearing_deg is missing");
         }
-        BEARING.check(Aside.bearingDeg(batch, row));
-        ERR_DEG.check(Aside.errDeg(batch, row));
+        BEARING.check(UntrackedReport.bearingDeg(batch, row));
+        ERR_DEG.check(UntrackedReport.errDeg(batch, row));
         if (Condition.emergency(batch.condition[row]) != Emergency.NONE || Condition.cancels(batch.condition[row])) {
             throw new FormatException(
                     "a bearing does not place a call; send the call to /v1/calls, and the bearing without it");

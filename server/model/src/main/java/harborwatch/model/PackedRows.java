@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@link TrackRows} in about 20 bytes a row and about 33 for a memo, as records and transfers hold them. They need nothing from
+ * {@link TrackRows} in about 20 bytes a row and about 33 for a tracker state, as records and transfers hold them. They need nothing from
  * earlier batches, so a reader can start at any. Velocity, error and altitude are rounded to 1/128; packing again
  * changes nothing more. Immutable.
  *
@@ -56,9 +56,9 @@ public final class PackedRows {
         return new PackedRows(in, isRounded);
     }
 
-    /** With memos and notes. */
+    /** With tracker states and notes. */
     public static TrackRows read(ByteReader in) {
-        return take(in).unpackWithMemos();
+        return take(in).unpackWithTrackerStates();
     }
 
     public static void write(ByteWriter out, TrackRows rows) {
@@ -86,13 +86,13 @@ public final class PackedRows {
         return size;
     }
 
-    public TrackRows unpackWithMemos() {
+    public TrackRows unpackWithTrackerStates() {
         TrackRows rows = unpackInto(new TrackRows(0));
-        details.readMemos(rows, everyRow(size), 0);
+        details.readTrackerStates(rows, everyRow(size), 0);
         return rows;
     }
 
-    /** Unpacks the rows without their memos on the first call, and keeps them. The caller must not change them. */
+    /** Unpacks the rows without their tracker states on the first call, and keeps them. The caller must not change them. */
     public TrackRows unpacked() {
         TrackRows rows = unpacked;
         if (rows == null) {

@@ -7,7 +7,7 @@ final class RowDetails {
     /** For the few rows that have any of the last four words: the row, and those. */
     private static final int COLUMNS = 1;
 
-    private static final int MEMOS = 2;
+    private static final int TRACKER_STATES = 2;
     private static final int NOTES = 3;
     private static final int SOURCES = 4;
 
@@ -27,8 +27,8 @@ final class RowDetails {
     static void write(ByteWriter out, TrackRows rows, boolean withSurvivors) {
         int begun = out.beginSection();
         out.putSection(COLUMNS, body -> writeColumns(body, rows, withSurvivors));
-        out.putSection(MEMOS, body -> rows.memos().writeMemos(body, rows.size()));
-        out.putSection(NOTES, body -> rows.memos().writeNotes(body, rows.size()));
+        out.putSection(TRACKER_STATES, body -> rows.trackerStates().writeTrackerStates(body, rows.size()));
+        out.putSection(NOTES, body -> rows.trackerStates().writeNotes(body, rows.size()));
         out.putSection(SOURCES, body -> Sources.write(body, rows));
         out.endSection(begun);
     }
@@ -53,16 +53,16 @@ final class RowDetails {
     }
 
     /** {@code wanted} has a word of bits for each 64 rows, from {@code firstWord} on. */
-    void readMemos(TrackRows rows, long[] wanted, int firstWord) {
-        rows.memos().read(sections.reader(MEMOS), sections.reader(NOTES), wanted, firstWord);
+    void readTrackerStates(TrackRows rows, long[] wanted, int firstWord) {
+        rows.trackerStates().read(sections.reader(TRACKER_STATES), sections.reader(NOTES), wanted, firstWord);
     }
 
-    void markMemos(long[] bits, int firstWord) {
-        Memos.markMemos(sections.reader(MEMOS), bits, firstWord);
+    void markTrackerStates(long[] bits, int firstWord) {
+        TrackerStates.markTrackerStates(sections.reader(TRACKER_STATES), bits, firstWord);
     }
 
     void markNotes(long[] bits, int firstWord) {
-        Memos.markNotes(sections.reader(NOTES), bits, firstWord);
+        TrackerStates.markNotes(sections.reader(NOTES), bits, firstWord);
     }
 
     private static void writeColumns(ByteWriter out, TrackRows rows, boolean withSurvivors) {

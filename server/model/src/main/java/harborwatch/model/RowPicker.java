@@ -45,8 +45,8 @@ public final class RowPicker {
         picked.elements()[place >>> 6] |= bits;
     }
 
-    public void pickThoseWithMemos(PackedRows batch, int firstPlace) {
-        batch.details().markMemos(picked.elements(), firstPlace >>> 6);
+    public void pickThoseWithTrackerStates(PackedRows batch, int firstPlace) {
+        batch.details().markTrackerStates(picked.elements(), firstPlace >>> 6);
     }
 
     public void pickThoseWithNotes(PackedRows batch, int firstPlace) {
@@ -79,8 +79,8 @@ public final class RowPicker {
         return rows;
     }
 
-    public TrackRows unpackWithMemos(PackedRows batch, int firstPlace) {
-        batch.details().readMemos(unpack(batch, firstPlace), picked.elements(), firstPlace >>> 6);
+    public TrackRows unpackWithTrackerStates(PackedRows batch, int firstPlace) {
+        batch.details().readTrackerStates(unpack(batch, firstPlace), picked.elements(), firstPlace >>> 6);
         return rows;
     }
 

@@ -47,15 +47,15 @@ public final class ViewReader {
 
     private final Long2ObjectOpenHashMap<Track> tracks = new Long2ObjectOpenHashMap<>();
     private final Map<Tile, List<Track>> slots = new HashMap<>();
-    private List<int[]> strainedAreas = List.of();
+    private List<int[]> overloadedAreas = List.of();
 
     public Collection<Track> tracks() {
         return tracks.values();
     }
 
     /** Each is 1 if it is thinned or 2 if it is closed, and four corners of latitude, longitude. */
-    public List<int[]> strainedAreas() {
-        return strainedAreas;
+    public List<int[]> overloadedAreas() {
+        return overloadedAreas;
     }
 
     public boolean has(long id) {
@@ -78,7 +78,7 @@ public final class ViewReader {
                 tracks.remove(in.getLong());
                 in.take(in.getByte() == 2 ? Long.BYTES : 0);
             } else if (section == OVERLOAD) {
-                strainedAreas = readAreas(in);
+                overloadedAreas = readAreas(in);
             } else {
                 readTile(in, new Tile(section, (int) in.getSignedVarint(), (int) in.getSignedVarint()), now, onChange);
             }

@@ -31,7 +31,7 @@ class PackedRowsTest {
                 rows.setSentIdentity(row, random.nextLong());
                 rows.setOnlyCalled(row, random.nextBoolean());
             }
-            rows.setMemo(row, new ByteWriter().putBytes(ByteBuffer.wrap(anyBytes())));
+            rows.setTrackerState(row, new ByteWriter().putBytes(ByteBuffer.wrap(anyBytes())));
             if (random.nextBoolean()) {
                 rows.setNotes(row, anyBytes());
             }
@@ -66,16 +66,16 @@ class PackedRowsTest {
     }
 
     @Test
-    void aTableKeepsTheLastMemoOfATrack() {
+    void aTableKeepsTheLastTrackerStateOfATrack() {
         var changes = new TrackRows();
-        changes.setMemo(changes.add(7), new ByteWriter().putByte(99));
+        changes.setTrackerState(changes.add(7), new ByteWriter().putByte(99));
         changes.setNotes(0, new byte[] {5});
         changes.setHead(changes.add(7), 2, Status.LIVE, Kind.VESSEL, 0);
         var table = new TrackTable();
         table.apply(repacked(changes));
 
         assertThat(table.rows().version(0)).isEqualTo(2);
-        assertThat(table.rows().memo(0).getRest()).containsExactly(99);
+        assertThat(table.rows().trackerState(0).getRest()).containsExactly(99);
         assertThat(table.rows().notes(0)).containsExactly(5);
     }
 

@@ -32,15 +32,15 @@ record ClusterView(
         ControllerClient controller,
         Workers workers)
         implements Cluster {
-    private static final String VOUCH = "vouch";
+    private static final String UNSAFE_RECOVERY = "vouch";
     private static final int VERSION = 1;
-    private static final long VOUCH_TIMEOUT_MS = 5000;
+    private static final long UNSAFE_RECOVERY_TIMEOUT_MS = 5000;
 
-    /** {@code vouch} opens this node's gates, and gives the groups that were waiting. */
-    static void serveVouching(Peers peers, Supplier<List<Integer>> vouch) {
-        peers.respond(VOUCH, (_, request) -> {
+    /** {@code recoverUnsafely} opens this node's gates, and gives the groups that were waiting. */
+    static void serveUnsafeRecovery(Peers peers, Supplier<List<Integer>> recoverUnsafely) {
+        peers.respond(UNSAFE_RECOVERY, (_, request) -> {
             new ByteReader(request).expectVersion("a request to vouch", VERSION);
-            return CompletableFuture.supplyAsync(vouch)
+            return CompletableFuture.supplyAsync(recoverUnsafely)
                     .thenApply(
                             groups -> new ByteWriter().putVarint(groups.size()).view());
         });
@@ -133,8 +133,8 @@ record ClusterView(
     }
 
     @Override
-    public CompletableFuture<Integer> vouch(int node) {
-        return peers.request(node, VOUCH, ByteBuffer.wrap(new byte[] {VERSION}), VOUCH_TIMEOUT_MS)
+    public CompletableFuture<Integer> recoverUnsafely(int node) {
+        return peers.request(node, UNSAFE_RECOVERY, ByteBuffer.wrap(new byte[] {VERSION}), UNSAFE_RECOVERY_TIMEOUT_MS)
                 .thenApply(reply -> new ByteReader(reply).getVarintAsInt());
     }
 }

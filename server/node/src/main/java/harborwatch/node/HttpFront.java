@@ -57,7 +57,7 @@ import harborwatch.services.access.Tokens;
 import harborwatch.services.alerts.AlertBackup;
 import harborwatch.services.alerts.ListedCalls;
 import harborwatch.services.alerts.OldAlerts;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditStore;
 import harborwatch.services.holds.ArchiveAlarm;
 import harborwatch.services.holds.ArchiveKeeper;
 import harborwatch.services.holds.Holds;
@@ -179,14 +179,14 @@ final class HttpFront implements AutoCloseable {
                 () -> cluster.upgrade().level(),
                 clock);
         directory = data.directory();
-        var deeds = new SavedDeeds(
+        var auditEvents = new AuditStore(
                 cluster.controller(),
-                data.history().archiver().map(Archiver::deeds),
+                data.history().archiver().map(Archiver::auditEvents),
                 overflow,
                 () -> cluster.upgrade().level(),
                 archive::holds,
                 clock);
-        auditLog = new AuditLog(deeds, new SpoolFolder(config.data().resolve("unsaved-deeds")), clock);
+        auditLog = new AuditLog(auditEvents, new SpoolFolder(config.data().resolve("unsaved-deeds")), clock);
         var notes = new NoteEndpoints(
                 cluster.controller(),
                 track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
@@ -243,7 +243,13 @@ final class HttpFront implements AutoCloseable {
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),
                 new IncidentEndpoint(
-                        data.history(), data.alerts(), oldAlerts, data.names(), deeds, cluster.controller(), clock),
+                        data.history(),
+                        data.alerts(),
+                        oldAlerts,
+                        data.names(),
+                        auditEvents,
+                        cluster.controller(),
+                        clock),
                 new PassageEndpoint(data.history(), data.names()),
                 sectors,
                 notes,
@@ -309,8 +315,8 @@ final class HttpFront implements AutoCloseable {
                 Closures.REVIEW_EVERY_MS,
                 _ -> closures.review(
                         IntStream.range(0, lowerNodesUp() == 0 ? directory.shardCount() : 0)
-                                .mapToObj(
-                                        shard -> directory.strainedAreas(shard).closed())
+                                .mapToObj(shard ->
+                                        directory.overloadedAreas(shard).closed())
                                 .toList(),
                         clock.millis()));
         archive.start();

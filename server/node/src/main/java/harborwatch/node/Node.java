@@ -12,7 +12,7 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.Levels;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import harborwatch.node.gossip.Contact;
@@ -196,7 +196,7 @@ public final class Node implements Closeable {
                         config.tuning().tickMs()));
         hosting = new Hosting(config.id(), logs, machines, shards, heap);
         ControllerClient.serve(peers, machines::decide);
-        ClusterView.serveVouching(peers, logs::vouch);
+        ClusterView.serveUnsafeRecovery(peers, logs::recoverUnsafely);
         startTimers(workers);
         http = new HttpFront(
                 config,
@@ -336,8 +336,8 @@ public final class Node implements Closeable {
                     workers.offer(report, Timers.monotonicMs());
                     ShardReport.Load load = report.load();
                     gossip.pace().onWorkerBusy(load == null ? 0 : load.busyFraction());
-                    if (load != null && !load.strained().equals(StrainedAreas.NONE)) {
-                        gossip.pace().onWorkerStrained();
+                    if (load != null && !load.overloaded().equals(OverloadedAreas.NONE)) {
+                        gossip.pace().onWorkerOverloaded();
                     }
                 }));
         timers.every(NOTICE_SILENCE_EVERY_MS, NOTICE_SILENCE_EVERY_MS, "notices", membership::noticeSilence);

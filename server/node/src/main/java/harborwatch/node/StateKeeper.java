@@ -41,7 +41,7 @@ final class StateKeeper {
     }
 
     /**
-     * Revocations that the file has and the state lacks, as after a vouch for old disks. The file may be their last
+     * Revocations that the file has and the state lacks, as after an unsafe recovery for old disks. The file may be their last
      * record, so it is kept until the controller has been given them again.
      */
     @SuppressWarnings("ReferenceEquality")

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SpoolFolderTest {
     @Test
-    void itHasTheNewestOfEachDeedUntilThatIsRemoved(@TempDir Path data) {
+    void itHasTheNewestOfEachAuditEventUntilThatIsRemoved(@TempDir Path data) {
         var folder = new SpoolFolder(data.resolve("unsaved-deeds"));
         assertThat(folder.some(9)).isEmpty();
         folder.put("1-a", "asked");

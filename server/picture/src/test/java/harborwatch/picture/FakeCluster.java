@@ -4,7 +4,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.stream.cluster.ClusterLevel;
@@ -42,7 +42,7 @@ final class FakeCluster implements Directory {
     final World world;
     private final Map<Long, Name> names = new HashMap<>();
     private final List<Consumer<LongList>> nameListeners = new ArrayList<>();
-    StrainedAreas strainedInShard0 = StrainedAreas.NONE;
+    OverloadedAreas overloadedInShard0 = OverloadedAreas.NONE;
     long nowMs = 1_800_000_000_000L;
     /** How far the cluster's time has leapt, as it does after an outage. */
     long leapMs;
@@ -145,8 +145,8 @@ final class FakeCluster implements Directory {
     }
 
     @Override
-    public StrainedAreas strainedAreas(int shard) {
-        return shard == 0 ? strainedInShard0 : StrainedAreas.NONE;
+    public OverloadedAreas overloadedAreas(int shard) {
+        return shard == 0 ? overloadedInShard0 : OverloadedAreas.NONE;
     }
 
     private void after(long ms, Runnable action) {

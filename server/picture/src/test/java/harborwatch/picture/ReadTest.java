@@ -119,9 +119,9 @@ class ReadTest {
 
         for (World.Shard receiver : cluster.world.shards) {
             assertThat(receiver.inbox).isNotEmpty();
-            for (World.Parcel parcel : receiver.inbox) {
-                boolean isListed = parcel.track().status(0) == Status.LIVE && parcel.from() != 2 && parcel.to() != 2;
-                assertThat(liveIds(read).contains(parcel.track().id(0))).isEqualTo(isListed);
+            for (World.Handoff handoff : receiver.inbox) {
+                boolean isListed = handoff.track().status(0) == Status.LIVE && handoff.from() != 2 && handoff.to() != 2;
+                assertThat(liveIds(read).contains(handoff.track().id(0))).isEqualTo(isListed);
             }
         }
     }

@@ -9,7 +9,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.model.Thinning;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -309,23 +309,23 @@ class ViewTest {
                         new ViewQuery(box, false, false),
                         new FakeSubscriber(bytes -> json.append(new String(bytes, UTF_8))));
         IntFunction<Integer> areaAt = lon -> Thinning.areaOf(Cells.leafAt(390_000_000, lon * 10_000_000));
-        cluster.strainedInShard0 =
-                new StrainedAreas(List.of(areaAt.apply(21), areaAt.apply(60)), List.of(areaAt.apply(23)));
+        cluster.overloadedInShard0 =
+                new OverloadedAreas(List.of(areaAt.apply(21), areaAt.apply(60)), List.of(areaAt.apply(23)));
         cluster.run(2_500);
 
-        assertThat(asking.binary.strainedAreas())
+        assertThat(asking.binary.overloadedAreas())
                 .map(area -> List.of(area[0], Math.round(area[2] / 1e7f)))
                 .containsExactly(List.of(1, 21), List.of(2, 23));
-        assertThat(older.binary.strainedAreas()).isEmpty();
+        assertThat(older.binary.overloadedAreas()).isEmpty();
         String corners = "\"corners\":\\[(\\[2[0-9.]+,3[0-9.]+],?){4}]}";
         assertThat(json)
                 .containsOnlyOnce("overload")
                 .containsPattern("\"overload\":\\[\\{\"state\":\"thinned\"," + corners + ",\\{\"state\":\"closed\","
                         + corners + "]}\n");
 
-        cluster.strainedInShard0 = StrainedAreas.NONE;
+        cluster.overloadedInShard0 = OverloadedAreas.NONE;
         cluster.run(1_500);
-        assertThat(asking.binary.strainedAreas()).isEmpty();
+        assertThat(asking.binary.overloadedAreas()).isEmpty();
         assertThat(json).containsOnlyOnce("\"overload\":[]}");
     }
 }

@@ -41,14 +41,14 @@ final class World {
 
     static final int LAT = 390_000_000;
 
-    record Parcel(int from, int to, TrackRows track, ShardCounters causes) {}
+    record Handoff(int from, int to, TrackRows track, ShardCounters causes) {}
 
     static final class Shard {
         final List<LogReader.Entry> log = new ArrayList<>();
         final List<Commit> commits = new ArrayList<>();
         final List<ShardSnapshot> snapshots = new ArrayList<>();
         final TrackTable tracks = new TrackTable();
-        final List<Parcel> inbox = new ArrayList<>();
+        final List<Handoff> inbox = new ArrayList<>();
         ShardCounters dependencies = ShardCounters.ZERO;
         boolean hasQuorum = true;
 
@@ -108,14 +108,14 @@ final class World {
         var released = new LongArrayList();
         shard.transfers.clear();
         shard.arrivals.clear();
-        List<Parcel> arrived = delivers ? shard.inbox : new ArrayList<>();
-        arrived.forEach(parcel -> shard.dependencies = shard.dependencies.raise(parcel.causes()));
+        List<Handoff> arrived = delivers ? shard.inbox : new ArrayList<>();
+        arrived.forEach(handoff -> shard.dependencies = shard.dependencies.raise(handoff.causes()));
         if (!isStill) {
             wander(number, changes, released, logTime);
         }
-        for (Parcel parcel : arrived) {
-            shard.arrivals.add(new Arrival(parcel.from(), parcel.track().id(0)));
-            int row = changes.add(parcel.track(), 0);
+        for (Handoff handoff : arrived) {
+            shard.arrivals.add(new Arrival(handoff.from(), handoff.track().id(0)));
+            int row = changes.add(handoff.track(), 0);
             publish(number, changes, row, changes.status(row));
         }
         arrived.clear();
@@ -150,8 +150,8 @@ final class World {
                 var track = new TrackRows(1);
                 track.add(changes, row);
                 ShardCounters causes = shard.dependencies.raise(number, shard.commits.size() + 1L);
-                shards.get(receiver).inbox.add(new Parcel(number, receiver, track, causes));
-                var cargo = new Cargo.Tracks(new harborwatch.tracking.Parcel(track, new byte[0]), causes);
+                shards.get(receiver).inbox.add(new Handoff(number, receiver, track, causes));
+                var cargo = new Cargo.Tracks(new harborwatch.tracking.Handoff(track, new byte[0]), causes);
                 shard.transfers.add(new Transfer(receiver, 1, cargo.encode()));
                 shard.tracks.remove(changes.id(row));
                 released.add(changes.id(row));
@@ -238,8 +238,8 @@ final class World {
     private ShardSnapshot snapshot(Commit commit) {
         List<ShardSnapshot.InTransit> inTransit = shards.stream()
                 .flatMap(receiver -> receiver.inbox.stream())
-                .filter(parcel -> parcel.from() == commit.shard())
-                .map(parcel -> new ShardSnapshot.InTransit(parcel.to(), 1, parcel.track()))
+                .filter(handoff -> handoff.from() == commit.shard())
+                .map(handoff -> new ShardSnapshot.InTransit(handoff.to(), 1, handoff.track()))
                 .toList();
         return new ShardSnapshot(
                 commit.shard(),

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * only entries that were never committed. From one to the next it may replace any, so a disk of an earlier era can hold
  * the last copy of something, whether or not it knows that to be committed.
  *
- * <p>An era begins with a vouch, and with a restart that no replica has outlived, since all the disks may then be old
+ * <p>An era begins with an unsafe recovery, and with a restart that no replica has outlived, since all the disks may then be old
  * copies. The latter is mostly a plain power cut, so the two are told apart: the remainder of its age counts the vouches.
  *
  * <p>Two starts from the same old disks know nothing of each other. So the first entry of an era is written only by a
@@ -23,7 +23,7 @@ public final class Eras {
     private static final long TERMS_OF_A_LATER_ERA = 80;
     private static final long LATER_ERAS = 1_000;
     private static final long ERAS_IN_AN_AGE = LATER_ERAS + 1;
-    private static final long VOUCHES_COUNTED = 4;
+    private static final long UNSAFE_RECOVERIES_COUNTED = 4;
     private static final long START_OF_2026_MS = 1_767_225_600_000L;
 
     /** However wrong the clock, a term keeps to 15 digits. */
@@ -35,10 +35,10 @@ public final class Eras {
     private static final long SHARES = 1024;
 
     /** A minute's, if the clock is behind the log and so says nothing of the true time. */
-    private static final long AGES_FOR_A_SLOW_CLOCK = 60 * VOUCHES_COUNTED;
+    private static final long AGES_FOR_A_SLOW_CLOCK = 60 * UNSAFE_RECOVERIES_COUNTED;
 
     /** Ten seconds', which is less than it takes to put every disk back and boot again. */
-    private static final long AGES_AHEAD = 10 * VOUCHES_COUNTED;
+    private static final long AGES_AHEAD = 10 * UNSAFE_RECOVERIES_COUNTED;
 
     private Eras() {}
 
@@ -55,13 +55,13 @@ public final class Eras {
         return age * ERAS_IN_AN_AGE;
     }
 
-    /** Whether a vouch came between two eras of one history. */
-    public static boolean hasVouchBetween(long earlier, long later) {
-        return later > earlier && (later / ERAS_IN_AN_AGE - earlier / ERAS_IN_AN_AGE) % VOUCHES_COUNTED != 0;
+    /** Whether an unsafe recovery came between two eras of one history. */
+    public static boolean hasUnsafeRecoveryBetween(long earlier, long later) {
+        return later > earlier && (later / ERAS_IN_AN_AGE - earlier / ERAS_IN_AN_AGE) % UNSAFE_RECOVERIES_COUNTED != 0;
     }
 
-    /** If the word is wrong, a silent disk may come back. It must find that it has missed a vouch. */
-    static long termAfterVouch(Progress highest, long leastAge) {
+    /** If the word is wrong, a silent disk may come back. It must find that it has missed an unsafe recovery. */
+    static long termAfterUnsafeRecovery(Progress highest, long leastAge) {
         return begin(highest.term(), leastAge, ageOf(highest.end().term()) + 1);
     }
 
@@ -77,28 +77,30 @@ public final class Eras {
     static long draw(long term, LogEnd end, long epochMs, RandomGenerator random) {
         boolean isEmpty = end.equals(LogEnd.EMPTY);
         long last = ageOf(end.term());
-        long vouches = isEmpty || hasVouchBetween(of(end.term()), of(term)) ? last + 1 : last;
+        long unsafeRecoveries = isEmpty || hasUnsafeRecoveryBetween(of(end.term()), of(term)) ? last + 1 : last;
         // A wide draw from age 0 stays far behind the clock. One from a later age could pass it, which 0.12.0 cannot
         // bear.
         if (epochMs == 0 || (isEmpty && ageOf(term) == 0)) {
             long spread = Math.max(1, (AGES_OF_15_DIGITS - ageOf(term)) / SHARES);
-            return begin(term, ageOf(term) + random.nextLong(spread), vouches);
+            return begin(term, ageOf(term) + random.nextLong(spread), unsafeRecoveries);
         }
         boolean isSlow = at(epochMs) + AGES_FOR_A_SLOW_CLOCK <= ageOf(term);
         long least = isSlow
                 ? ageOf(term) + random.nextLong(AGES_FOR_A_SLOW_CLOCK)
                 : Math.max(ageOf(term), at(epochMs)) + (isEmpty ? 0 : random.nextLong(AGES_AHEAD));
-        return begin(term, least, vouches) + TERMS_OF_A_FIRST_ERA + random.nextLong(LATER_ERAS) * TERMS_OF_A_LATER_ERA;
+        return begin(term, least, unsafeRecoveries)
+                + TERMS_OF_A_FIRST_ERA
+                + random.nextLong(LATER_ERAS) * TERMS_OF_A_LATER_ERA;
     }
 
-    private static long begin(long term, long leastAge, long vouches) {
+    private static long begin(long term, long leastAge, long unsafeRecoveries) {
         long least = Math.max(ageOf(term) + 1, leastAge);
-        return (least + Math.floorMod(vouches - least, VOUCHES_COUNTED)) * TERMS;
+        return (least + Math.floorMod(unsafeRecoveries - least, UNSAFE_RECOVERIES_COUNTED)) * TERMS;
     }
 
     /** The least age to begin at this time, for the sake of 0.12.0, which tells histories apart by nothing else. */
     static long at(long epochMs) {
-        return Math.clamp((epochMs - START_OF_2026_MS) / 1000, 0, LAST_SECOND) * VOUCHES_COUNTED;
+        return Math.clamp((epochMs - START_OF_2026_MS) / 1000, 0, LAST_SECOND) * UNSAFE_RECOVERIES_COUNTED;
     }
 
     /** Whether a log that holds {@code theirs} has every committed entry of one that ends at {@code own}. */

@@ -46,8 +46,8 @@ record Histories(List<Integer> placed, Map<Integer, Report> reports) {
                 .map(this::of);
     }
 
-    /** The rival whose history a vouch for that node lets go on: one that is running, or else its own. */
-    Optional<Integer> chosenByVouchFor(int node) {
+    /** The rival whose history an unsafe recovery for that node lets go on: one that is running, or else its own. */
+    Optional<Integer> chosenByUnsafeRecoveryOf(int node) {
         return rivals().stream()
                 .filter(this::isCurrent)
                 .findFirst()
@@ -67,11 +67,11 @@ record Histories(List<Integer> placed, Map<Integer, Report> reports) {
                 + (isMostOf(side, placed) ? 1 : 0);
     }
 
-    /** Only a vouch lets a log go on from old disks without hearing a voter that is current. */
+    /** Only an unsafe recovery lets a log go on from old disks without hearing a voter that is current. */
     private boolean hasOutlived(int node, int rival) {
         return isCurrent(node)
                 && of(rival).voters().contains(node)
-                && !of(rival).lineage().hasVouchSince(of(node).lineage());
+                && !of(rival).lineage().hasUnsafeRecoverySince(of(node).lineage());
     }
 
     private boolean isCurrent(int node) {

@@ -27,10 +27,10 @@ public record Lineage(List<Long> eras, long settled) {
     }
 
     /** Whether it has been vouched for, or was begun afresh, since it parted from the other. */
-    boolean hasVouchSince(Lineage other) {
+    boolean hasUnsafeRecoverySince(Lineage other) {
         long before = 0;
         for (long era : eras) {
-            if (!other.has(era) && Eras.hasVouchBetween(before, era)) {
+            if (!other.has(era) && Eras.hasUnsafeRecoveryBetween(before, era)) {
                 return true;
             }
             before = era;

@@ -224,8 +224,8 @@ public final class Raft {
     }
 
     /** Takes the operator's word that no silent or damaged disk holds more. False if the gate is open. */
-    public boolean vouch() {
-        return gate.vouch();
+    public boolean recoverUnsafely() {
+        return gate.recoverUnsafely();
     }
 
     /** Does all that is due, and returns the time on the node's clock at which to call again if no input comes first. */

@@ -66,7 +66,7 @@ final class VoteGate {
 
     private boolean takesPart;
     private boolean open;
-    private boolean vouched;
+    private boolean mayRecoverUnsafely;
     private long askAtMs;
     private long fenceAtMs = Raft.NEVER;
     private long fence;
@@ -150,9 +150,9 @@ final class VoteGate {
         return placed;
     }
 
-    boolean vouch() {
-        vouched = !open;
-        return vouched;
+    boolean recoverUnsafely() {
+        mayRecoverUnsafely = !open;
+        return mayRecoverUnsafely;
     }
 
     /** As if the replica had started now. It would otherwise wait for nodes that the log has left. */
@@ -239,14 +239,14 @@ final class VoteGate {
     private void seekTarget() {
         Witnesses fresh = witnesses(REPORT_HOLDS_FOR_MS);
         Histories histories = fresh.histories();
-        Optional<Integer> chosen = histories.chosenByVouchFor(raft.self);
-        if (vouched
+        Optional<Integer> chosen = histories.chosenByUnsafeRecoveryOf(raft.self);
+        if (mayRecoverUnsafely
                 && (histories.rivals().isEmpty() || chosen.isPresent())
                 && (silent(fresh).isEmpty() || raft.nowMs - raft.startedMs >= LISTEN_BEFORE_WORD_MS)) {
-            vouched = false;
+            mayRecoverUnsafely = false;
             Witnesses left = fresh.withoutLogsOf(chosen.map(histories::rivalsOf).orElse(List.of())::contains);
             Progress highest = left.highest();
-            long term = Eras.termAfterVouch(highest, Eras.at(raft.node.epochMs()));
+            long term = Eras.termAfterUnsafeRecovery(highest, Eras.at(raft.node.epochMs()));
             lowerTarget(new Progress(term, highest.end()), left.mostComplete(), true);
             return;
         }

@@ -100,7 +100,7 @@ public final class LogServer implements Closeable {
                 (group, why) -> workers.execute(() -> stopOnceAllHaveCompared(group, why)));
     }
 
-    /** A disk that has missed a vouch has as a rule missed it in every log, and one stop should do for all. */
+    /** A disk that has missed an unsafe recovery has as a rule missed it in every log, and one stop should do for all. */
     private void stopOnceAllHaveCompared(int group, IOException why) {
         try {
             long endNs = System.nanoTime() + COMPARE_WITHIN.toNanos();
@@ -192,7 +192,7 @@ public final class LogServer implements Closeable {
     /**
      * Stops a replica, if it is hosted, and deletes its data. The log should first have removed this member.
      *
-     * @param term that of the log's leader now. If a vouch that this replica missed came before it, the data is kept for the operator.
+     * @param term that of the log's leader now. If an unsafe recovery that this replica missed came before it, the data is kept for the operator.
      */
     public void drop(int group, long term) throws IOException {
         Replica<?> replica = replicas.remove(group);
@@ -230,9 +230,9 @@ public final class LogServer implements Closeable {
      * Takes an operator's word that the replicas which are waiting have lost nothing that only a silent node still has.
      * If that is false, acknowledged entries are lost. Returns the groups that were waiting.
      */
-    public List<Integer> vouch() {
+    public List<Integer> recoverUnsafely() {
         return replicas.entrySet().stream()
-                .filter(replica -> replica.getValue().vouch())
+                .filter(replica -> replica.getValue().recoverUnsafely())
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -129,9 +129,9 @@ public final class Replica<M extends LogMachine> implements LogReader {
     }
 
     /** False if it was not waiting at its vote gate. */
-    boolean vouch() {
+    boolean recoverUnsafely() {
         RunningLog run = keeper.current();
-        return run != null && run.vouch();
+        return run != null && run.recoverUnsafely();
     }
 
     boolean hasCompared() {

@@ -161,8 +161,8 @@ class BadDiskTest extends LogFixture {
         Thread.sleep(2500);
         assertThat(currentLeader()).isEmpty();
 
-        nodes.server(1).vouch();
-        nodes.server(2).vouch();
+        nodes.server(1).recoverUnsafely();
+        nodes.server(2).recoverUnsafely();
         written.retainAll(onNode3);
         write(1, 100);
         awaitComplete(1, 2, 3);
@@ -187,7 +187,7 @@ class BadDiskTest extends LogFixture {
         DurableFiles.delete(nodes.data(wiped));
         start(stale, wiped);
         await("a leader", () -> {
-            nodes.server(wiped).vouch();
+            nodes.server(wiped).recoverUnsafely();
             return currentLeader().isPresent();
         });
         written.retainAll(kept);
@@ -232,8 +232,8 @@ class BadDiskTest extends LogFixture {
         start(1, 2);
         await("a leader", () -> {
             // Elections while the nodes stopped may have left marks beyond the last entry.
-            nodes.server(1).vouch();
-            nodes.server(2).vouch();
+            nodes.server(1).recoverUnsafely();
+            nodes.server(2).recoverUnsafely();
             return currentLeader().isPresent();
         });
         write(1, 100);
@@ -261,7 +261,7 @@ class BadDiskTest extends LogFixture {
         nodes.clearMarks(2);
         start(2);
         await("the reason", () -> replica(2).status().gate().contains("must hear from nodes [3]"));
-        assertThat(nodes.server(2).vouch()).containsExactly(GROUP);
+        assertThat(nodes.server(2).recoverUnsafely()).containsExactly(GROUP);
         write(1, 100);
         awaitComplete(1, 2);
     }
@@ -382,7 +382,7 @@ class BadDiskTest extends LogFixture {
         assertThat(files(1, "log_")).isNotEmpty();
 
         written.clear();
-        nodes.server(1).vouch();
+        nodes.server(1).recoverUnsafely();
         write(1, 100);
         awaitComplete(1);
         assertThat(files(1, ".sst"))
@@ -401,7 +401,7 @@ class BadDiskTest extends LogFixture {
 
         await("the reason", () -> replica(1).status().gate().contains("its log is damaged after entry"));
         assertThat(currentLeader()).isEmpty();
-        nodes.server(1).vouch();
+        nodes.server(1).recoverUnsafely();
         awaitAbandoned();
         assertThat(files(1, "log_").filter(file -> file.toString().contains("abandoned")))
                 .singleElement()
@@ -446,7 +446,7 @@ class BadDiskTest extends LogFixture {
         assertThat(currentLeader()).isEmpty();
         assertThat(replica(1).status().gate()).contains("its log is damaged after entry");
 
-        nodes.server(1).vouch();
+        nodes.server(1).recoverUnsafely();
         leader();
         stop(1);
         nodes.clearMarks(1);
@@ -619,7 +619,7 @@ class BadDiskTest extends LogFixture {
         flipByte(file, position);
         start(1, List.of(1));
         await("a leader", () -> {
-            nodes.server(1).vouch();
+            nodes.server(1).recoverUnsafely();
             return currentLeader().isPresent();
         });
 

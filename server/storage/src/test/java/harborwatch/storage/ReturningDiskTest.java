@@ -211,7 +211,8 @@ class ReturningDiskTest extends LogFixture {
         await("the files to be settled", () -> !Files.exists(nodes.data(2).resolve("group_0/damaged")));
 
         assertThat(files(2, "").map(Path::toString)).noneMatch(file -> file.contains("abandoned"));
-        assertThat(ReplicatedLog.hasVouchBetween(before, replica(2).status().term()))
+        assertThat(ReplicatedLog.hasUnsafeRecoveryBetween(
+                        before, replica(2).status().term()))
                 .isFalse();
     }
 
@@ -222,7 +223,8 @@ class ReturningDiskTest extends LogFixture {
         cutAllPower();
         start(1, 2, 3);
 
-        assertThat(ReplicatedLog.hasVouchBetween(1, replica(leader()).status().term()))
+        assertThat(ReplicatedLog.hasUnsafeRecoveryBetween(
+                        1, replica(leader()).status().term()))
                 .isTrue();
     }
 
@@ -285,8 +287,8 @@ class ReturningDiskTest extends LogFixture {
     private void vouchFor(int one, int other) throws Exception {
         start(one, other);
         await("a leader", () -> {
-            nodes.server(one).vouch();
-            nodes.server(other).vouch();
+            nodes.server(one).recoverUnsafely();
+            nodes.server(other).recoverUnsafely();
             return currentLeader().isPresent();
         });
     }

@@ -52,12 +52,12 @@ public interface Tracking {
     /** Applies or forwards each observation by the end of the step. The batch is not kept. */
     void observe(Observations batch, long nowMs);
 
-    void acceptParcel(int neighbour, Parcel parcel, long nowMs);
+    void acceptHandoff(int neighbour, Handoff handoff, long nowMs);
 
     void acceptGhosts(int neighbour, byte[] ghosts, long nowMs);
 
     /**
-     * Puts every track whose published position lies in an S2 cell into this step's parcel for the neighbour. The
+     * Puts every track whose published position lies in an S2 cell into this step's handoff for the neighbour. The
      * territory already names the neighbour as the cell's owner.
      */
     void releaseCells(CellSet cells, int neighbour, long nowMs);

@@ -105,7 +105,7 @@ class CorrectionsTest {
         desk.play(65, 205, traffic);
 
         assertThat(desk.everLive).containsExactly(id);
-        assertThat(desk.handoffs).isPositive();
+        assertThat(desk.tracksHandedOff).isPositive();
         assertThat(idNear(0, 1_600)).isEqualTo(id);
         assertThat(identityOf(id)).isEqualTo(identity == null ? Identity.NONE : Identity.keyOf(identity));
         desk.assertAllApplied();

@@ -46,7 +46,7 @@ final class Desk {
     int hides;
 
     int departures;
-    int handoffs;
+    int tracksHandedOff;
     long nowMs = START_MS;
 
     private final Watches watches;
@@ -321,14 +321,14 @@ final class Desk {
                     .as("applied once")
                     .isTrue();
         }
-        step.parcels().forEach((to, parcel) -> {
-            IntStream.range(0, parcel.tracks().size())
-                    .forEach(row -> holders.put(parcel.tracks().id(row), -1));
-            handoffs += parcel.tracks().size();
+        step.handoffs().forEach((to, handoff) -> {
+            IntStream.range(0, handoff.tracks().size())
+                    .forEach(row -> holders.put(handoff.tracks().id(row), -1));
+            tracksHandedOff += handoff.tracks().size();
             inTransit.add(() -> {
-                IntStream.range(0, parcel.tracks().size())
-                        .forEach(row -> holders.put(parcel.tracks().id(row), to));
-                trackers.get(to).acceptParcel(number, parcel, nowMs);
+                IntStream.range(0, handoff.tracks().size())
+                        .forEach(row -> holders.put(handoff.tracks().id(row), to));
+                trackers.get(to).acceptHandoff(number, handoff, nowMs);
             });
         });
         if (ghostsArrive && down < 0) {

@@ -27,7 +27,7 @@ class EdgesTest {
         desk.play(0, 80, second -> desk.report("radar", speedMps * (second - 40) + noise(), noise()));
 
         assertThat(desk.everLive).hasSize(1);
-        assertThat(desk.handoffs).isEqualTo(1);
+        assertThat(desk.tracksHandedOff).isEqualTo(1);
         assertThat(desk.hides).isZero();
         desk.assertAllApplied();
     }
@@ -42,7 +42,7 @@ class EdgesTest {
         });
 
         assertThat(desk.everLive).hasSize(1);
-        assertThat(desk.handoffs).isEqualTo(1);
+        assertThat(desk.tracksHandedOff).isEqualTo(1);
         desk.assertAllApplied();
     }
 
@@ -94,7 +94,7 @@ class EdgesTest {
         // So fast that every second report is a point.
         long pointMs = handedOverMs - (handedOverMs - shown.firstKey()) % 2_000;
 
-        assertThat(desk.handoffs).isEqualTo(1);
+        assertThat(desk.tracksHandedOff).isEqualTo(1);
         assertThat(handedOverMs - pointMs).isEqualTo(crossesAt % 2 * 1_000L);
         assertThat(marked(shown, TrackRows.FLAG_RESUMES_TRAIL))
                 .isEqualTo(pointMs == handedOverMs ? List.of() : List.of(shown.ceilingKey(pointMs + 2_000)));
@@ -115,7 +115,7 @@ class EdgesTest {
         });
 
         assertThat(desk.liveRows()).hasSize(1);
-        assertThat(desk.handoffs).isLessThanOrEqualTo(1);
+        assertThat(desk.tracksHandedOff).isLessThanOrEqualTo(1);
         desk.assertAllApplied();
     }
 

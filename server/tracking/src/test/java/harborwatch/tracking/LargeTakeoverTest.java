@@ -67,7 +67,7 @@ class LargeTakeoverTest {
 
         tracker.releaseCells(CellSet.of(Cells.parent(Cells.leafAt(latE7(0), lonE7(0)), 0)), 1, NOW_MS + 40);
         TrackRows sent = tracker.finishStep(NOW_MS + 40)
-                .parcels()
+                .handoffs()
                 .firstEntry()
                 .getValue()
                 .tracks();

@@ -17,7 +17,7 @@ final class NotesTest {
     private final TrackTable table = new TrackTable();
     private Tracker tracker = new Tracker(Territory.EVERYWHERE, () -> 1);
     private int second;
-    private int memos;
+    private int trackerStates;
 
     @Test
     void notesGoIntoAChangeOnlyIfTheyDifferFromTheLastOrTheTrackerIsNew() {
@@ -26,11 +26,11 @@ final class NotesTest {
         sail(1, Emergency.DISTRESS);
         assertThat(table.rows().notes(0)).isNotEmpty().isNotEqualTo(calm);
 
-        memos = 0;
+        trackerStates = 0;
         assertThat(sail(60, Emergency.NONE))
                 .as("notes that say what the last did")
                 .isZero();
-        assertThat(memos).isGreaterThan(10);
+        assertThat(trackerStates).isGreaterThan(10);
 
         tracker = new Tracker(Territory.EVERYWHERE, () -> 2);
         tracker.restore(table.rows().copy(), new byte[0], nowMs(), nowMs());
@@ -50,7 +50,7 @@ final class NotesTest {
             tracker.observe(fix, nowMs());
             TrackRows changes = tracker.finishStep(nowMs()).changes();
             boolean isKnown = table.rows().size() > 0;
-            memos += changes.hasMemo(0) ? 1 : 0;
+            trackerStates += changes.hasTrackerState(0) ? 1 : 0;
             repeats += isKnown
                             && changes.notes(0) != null
                             && Arrays.equals(changes.notes(0), table.rows().notes(0))

@@ -23,18 +23,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transponder that lies, sticks, lags or changes its name neither doubles its craft nor hides another. */
 @ParameterizedClass
-@EnumSource(TransponderTest.Strain.class)
+@EnumSource(TransponderTest.Hardship.class)
 class TransponderTest {
     private static final String NAME = "mmsi:240000001";
     private static final String NEW_NAME = "mmsi:240000002";
 
     private final SplittableRandom random = new SplittableRandom(3);
-    private final Strain strain;
+    private final Hardship hardship;
     private final Desk desk;
     private int doubledS;
 
     /** What should make no difference. */
-    enum Strain {
+    enum Hardship {
         NONE,
         /** Ships sail east across an edge after 450 m, and a third shard begins 11 km to the north. */
         SHARDS,
@@ -42,9 +42,9 @@ class TransponderTest {
         TAKEOVERS
     }
 
-    TransponderTest(Strain strain) {
-        this.strain = strain;
-        desk = strain == Strain.NONE
+    TransponderTest(Hardship hardship) {
+        this.hardship = hardship;
+        desk = hardship == Hardship.NONE
                 ? new Desk()
                 : new Desk(
                         391_000_000,
@@ -257,7 +257,7 @@ class TransponderTest {
         });
 
         // On another shard its fixes begin another track.
-        assertThat(desk.everLive.size()).isLessThanOrEqualTo(strain == Strain.NONE ? 1 : 2);
+        assertThat(desk.everLive.size()).isLessThanOrEqualTo(hardship == Hardship.NONE ? 1 : 2);
         assertThat(desk.missM(onlyLive(), speedMps * (endS - periodS), 0)).isLessThan(40);
     }
 
@@ -573,7 +573,7 @@ class TransponderTest {
     /** Holds the picture to the promise of ten seconds. */
     private void play(int fromS, int toS, int craft, IntConsumer sensors) {
         desk.play(fromS, toS, second -> {
-            if (strain == Strain.TAKEOVERS && second % 23 == 22) {
+            if (hardship == Hardship.TAKEOVERS && second % 23 == 22) {
                 desk.failOver(0);
             }
             sensors.accept(second);

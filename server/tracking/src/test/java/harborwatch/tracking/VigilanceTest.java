@@ -85,7 +85,7 @@ class VigilanceTest {
             desk.play(0, 1, _ -> {});
         }
         desk.play(0, 1, _ -> {});
-        desk.onlooker = step -> assertThat(step.parcels()).isEmpty();
+        desk.onlooker = step -> assertThat(step.handoffs()).isEmpty();
 
         desk.report("radar", -3, 0);
 

@@ -46,10 +46,10 @@ final class Watches {
         var _ = watches.get(number).step(turn, fleet);
 
         var leaving = new ArrayList<Map.Entry<Integer, TableRow>>();
-        step.parcels()
-                .forEach((to, parcel) -> IntStream.range(0, parcel.tracks().size())
+        step.handoffs()
+                .forEach((to, handoff) -> IntStream.range(0, handoff.tracks().size())
                         .forEach(row ->
-                                own.onTrack(parcel.tracks().id(row)).forEach(one -> leaving.add(Map.entry(to, one)))));
+                                own.onTrack(handoff.tracks().id(row)).forEach(one -> leaving.add(Map.entry(to, one)))));
         own.changed().stream()
                 .filter(row -> row.shard() != TableRow.NO_SHARD && row.shard() != number)
                 .forEach(row -> leaving.add(Map.entry(row.shard(), row)));

@@ -125,7 +125,7 @@ final class CommitRecord {
         while (!log.isEmpty() && log.getLast().position().index() >= firstLostIndex) {
             for (Transfer transfer : log.removeLast().ledger().transfers()) {
                 if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
-                    Observations reports = cargo.parcel().forwarded();
+                    Observations reports = cargo.handoff().forwarded();
                     IntStream.range(0, reports.size())
                             .forEach(row -> mayBeLost.add(new ObservationId(reports.sensor[row], reports.seq[row])));
                 }

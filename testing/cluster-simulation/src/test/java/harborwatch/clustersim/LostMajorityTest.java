@@ -24,7 +24,7 @@ class LostMajorityTest {
         cluster.onDelivery = delivery -> {
             if (victims.isEmpty()
                     && Cargo.decode(delivery.transfer().cargo()) instanceof Cargo.Tracks cargo
-                    && cargo.parcel().tracks().size() > 0) {
+                    && cargo.handoff().tracks().size() > 0) {
                 killMajority(cluster, delivery.fromShard(), delivery.transfer().toShard());
             }
         };

@@ -138,8 +138,8 @@ final class NodeProcess implements Directory, LocalShards {
                     }
 
                     @Override
-                    public void onVouch() {
-                        itsHistory.onVouch();
+                    public void onUnsafeRecovery() {
+                        itsHistory.onUnsafeRecovery();
                     }
                 });
     }

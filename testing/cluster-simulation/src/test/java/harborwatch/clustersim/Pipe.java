@@ -11,12 +11,12 @@ final class Pipe {
     static final int WIDE = 1_000_000;
     private static final int HEADER_BYTES = 80;
 
-    private static final class Parcel {
+    private static final class Handoff {
         final Runnable arrival;
         long bytesLeft;
         boolean isBegun;
 
-        Parcel(long bytes, Runnable arrival) {
+        Handoff(long bytes, Runnable arrival) {
             this.arrival = arrival;
             bytesLeft = HEADER_BYTES + bytes;
         }
@@ -26,7 +26,7 @@ final class Pipe {
     long carried;
 
     private final Scheduler scheduler;
-    private final Map<Lane, Queue<Parcel>> lanes = new EnumMap<>(Lane.class);
+    private final Map<Lane, Queue<Handoff>> lanes = new EnumMap<>(Lane.class);
     private final int delayMs;
     private int bytesPerMs = WIDE;
     private boolean isDue;
@@ -41,12 +41,12 @@ final class Pipe {
     }
 
     void send(Lane lane, long bytes, Runnable arrival) {
-        lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()).add(new Parcel(bytes, arrival));
+        lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()).add(new Handoff(bytes, arrival));
         carrySoon();
     }
 
     boolean isAmidAMessage(Lane lane) {
-        Queue<Parcel> queue = lanes.get(lane);
+        Queue<Handoff> queue = lanes.get(lane);
         return queue != null && queue.element().isBegun;
     }
 
@@ -60,8 +60,8 @@ final class Pipe {
     private void carry() {
         for (long left = bytesPerMs; left > 0 && !lanes.isEmpty(); ) {
             long share = Math.ceilDiv(left, lanes.size());
-            for (Queue<Parcel> queue : lanes.values()) {
-                Parcel first = queue.element();
+            for (Queue<Handoff> queue : lanes.values()) {
+                Handoff first = queue.element();
                 long bytes = Math.min(Math.min(share, left), first.bytesLeft);
                 first.bytesLeft -= bytes;
                 first.isBegun = true;

@@ -111,7 +111,7 @@ final class RewoundShard {
             holders.forEach(host -> host.run(process -> Objects.requireNonNull(process.replicas.shards.get(shard))
                     .replica
                     .driver
-                    .tell(Raft::vouch)));
+                    .tell(Raft::recoverUnsafely)));
         }
         if (hardship == Hardship.SILENT_SHARD || hardship == Hardship.RESTART_BESIDE_SILENT_SHARD) {
             int silent = (shard + cluster.random.nextInt(1, cluster.shards)) % cluster.shards;

@@ -1,6 +1,5 @@
 package harborwatch.feeds.decode;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Degrees;
 import harborwatch.model.FormatException;
 import harborwatch.model.Hull;
@@ -8,6 +7,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Voyage;
 import harborwatch.model.alert.Signal;
 import java.io.IOException;
@@ -257,7 +257,7 @@ public final class Decoding {
             skip(INVALID, () -> place.get() + " (" + e.getMessage() + ")");
             return false;
         }
-        if (isSighting && !Aside.is(batch, row)) {
+        if (isSighting && !UntrackedReport.is(batch, row)) {
             calls.onPosition(batch, row, arrivalMs);
         }
         if (batch.size() >= BATCH_ROWS) {

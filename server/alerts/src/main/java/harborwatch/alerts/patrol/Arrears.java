@@ -79,9 +79,9 @@ final class Arrears {
      *
      * @param carryOn takes a track's holds, unless the track has gone
      */
-    void step(Edition edition, boolean isPledged, long nowMs, Predicate<Contact> carryOn) {
-        lacking = isPledged ? null : edition;
-        TableRow judgedBy = isPledged && !isEmpty() ? tables.get(JUDGED_BY) : null;
+    void step(Edition edition, boolean isUpToDate, long nowMs, Predicate<Contact> carryOn) {
+        lacking = isUpToDate ? null : edition;
+        TableRow judgedBy = isUpToDate && !isEmpty() ? tables.get(JUDGED_BY) : null;
         if (judgedBy == null) {
             missed = null;
             return;

@@ -79,11 +79,11 @@ final class Bearers {
                 .add(onAnswer);
     }
 
-    void read(int sender, Sections bulletin) {
-        for (ByteReader in = bulletin.reader(Bulletin.SOUGHT); in.remaining() > 0; ) {
+    void read(int sender, Sections neighbourSummary) {
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.SOUGHT); in.remaining() > 0; ) {
             askedBy.computeIfAbsent(sender, _ -> new LongLinkedOpenHashSet()).add(in.getLong());
         }
-        for (ByteReader in = bulletin.reader(Bulletin.BORNE); in.remaining() > 0; ) {
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.BORNE); in.remaining() > 0; ) {
             long identity = in.getLong();
             Inquiry inquiry = inquiries.get(identity);
             if (in.getByte() != 0) {
@@ -94,7 +94,7 @@ final class Bearers {
         }
     }
 
-    void makeRound(TrackRows committed, List<Integer> otherShards, IntFunction<Bulletin> bulletinTo) {
+    void makeRound(TrackRows committed, List<Integer> otherShards, IntFunction<NeighbourSummary> neighbourSummaryTo) {
         save();
         tables.rows(Table.ENDED_BEARERS).stream()
                 .map(TableRow::key)
@@ -107,8 +107,8 @@ final class Bearers {
             return;
         }
         LongSet borne = borneOf(sought, committed);
-        askedBy.forEach((asker, identities) -> identities.forEach(
-                identity -> bulletinTo.apply(asker).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
+        askedBy.forEach((asker, identities) -> identities.forEach(identity ->
+                neighbourSummaryTo.apply(asker).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
         askedBy.clear();
         new LinkedHashMap<>(inquiries).forEach((identity, inquiry) -> {
             boolean isHere = borne.contains(identity.longValue());
@@ -117,7 +117,8 @@ final class Bearers {
             } else if (inquiry.deniedBy.containsAll(otherShards)) {
                 answer(identity, false);
             } else {
-                otherShards.forEach(other -> bulletinTo.apply(other).sought.putLong(identity));
+                otherShards.forEach(
+                        other -> neighbourSummaryTo.apply(other).sought.putLong(identity));
             }
         });
     }

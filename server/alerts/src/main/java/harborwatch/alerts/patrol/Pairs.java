@@ -110,20 +110,20 @@ final class Pairs {
         ended.add(track);
     }
 
-    void read(int sender, Sections bulletin, long nowMs) {
-        for (ByteReader in = bulletin.reader(Bulletin.TARGETS); in.remaining() > 0; ) {
+    void read(int sender, Sections neighbourSummary, long nowMs) {
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.TARGETS); in.remaining() > 0; ) {
             Target target = Target.read(in, sender, nowMs);
             foreign.put(target.track(), target);
         }
-        for (ByteReader in = bulletin.reader(Bulletin.REMARKS); in.remaining() > 0; ) {
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.REMARKS); in.remaining() > 0; ) {
             foreign.get(in.getVarint()).pose().readRemarks(in);
         }
-        for (ByteReader in = bulletin.reader(Bulletin.ENDED); in.remaining() > 0; ) {
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.ENDED); in.remaining() > 0; ) {
             ended.add(in.getVarint());
         }
     }
 
-    void step(Rulebook book, long nowMs, boolean isNewRound, IntFunction<Bulletin> bulletins) {
+    void step(Rulebook book, long nowMs, boolean isNewRound, IntFunction<NeighbourSummary> neighbourSummaries) {
         if (isNewRound) {
             forReviews = UNITS_A_ROUND;
             forSearch = UNITS_A_ROUND;
@@ -146,7 +146,7 @@ final class Pairs {
         search(book, nowMs);
         forSearch += budget.left();
         if (isGathered) {
-            tellNeighbours(book, bulletins);
+            tellNeighbours(book, neighbourSummaries);
         }
     }
 
@@ -334,11 +334,11 @@ final class Pairs {
         }
     }
 
-    private void tellNeighbours(Rulebook book, IntFunction<Bulletin> bulletins) {
+    private void tellNeighbours(Rulebook book, IntFunction<NeighbourSummary> neighbourSummaries) {
         Reach reach = Reach.of(book.aboutPairs());
         told.stream()
                 .forEach(other -> endedHere.forEach(
-                        (long track) -> bulletins.apply(other).ended.putVarint(track)));
+                        (long track) -> neighbourSummaries.apply(other).ended.putVarint(track)));
         endedHere.clear();
         told.clear();
         neighbours = neighbours.on(cells.get());
@@ -347,19 +347,24 @@ final class Pairs {
                 double reachM = 2 * Math.max(USUAL_MPS, target.pose().speedMps()) * reach.aheadS()
                         + reach.withinM()
                         + OUTSIDE_ITS_CELLS_M;
-                tell(target, Objects.requireNonNullElseGet(met.get(target.track()), BitSet::new), reachM, bulletins);
+                tell(
+                        target,
+                        Objects.requireNonNullElseGet(met.get(target.track()), BitSet::new),
+                        reachM,
+                        neighbourSummaries);
             }
         }
     }
 
-    private void tell(Target target, BitSet receivers, double reachM, IntFunction<Bulletin> bulletins) {
+    private void tell(
+            Target target, BitSet receivers, double reachM, IntFunction<NeighbourSummary> neighbourSummaries) {
         for (int other : neighbours.within(target.pose(), Math.min(FURTHEST_M, reachM))) {
             receivers.set(other);
         }
         receivers.clear(shard);
         for (int other = receivers.nextSetBit(0); other >= 0; other = receivers.nextSetBit(other + 1)) {
-            target.write(bulletins.apply(other).targets);
-            target.pose().writeRemarks(bulletins.apply(other).remarks);
+            target.write(neighbourSummaries.apply(other).targets);
+            target.pose().writeRemarks(neighbourSummaries.apply(other).remarks);
         }
         told.or(receivers);
     }

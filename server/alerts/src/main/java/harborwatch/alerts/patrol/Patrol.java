@@ -1,6 +1,6 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.alerts.Pledge;
+import harborwatch.alerts.AppliedRuleVersion;
 import harborwatch.alerts.Table;
 import harborwatch.alerts.patrol.Alerter.Occurrence;
 import harborwatch.alerts.rules.Rulebook;
@@ -51,7 +51,7 @@ public final class Patrol {
     private final Transponders transponders;
     private final Replies replies;
     private final SortedMap<Integer, byte[]> received = new TreeMap<>();
-    private final SortedMap<Integer, Bulletin> unsent = new TreeMap<>();
+    private final SortedMap<Integer, NeighbourSummary> unsent = new TreeMap<>();
 
     /** The contacts whose holds have yet to be checked against the book and the clock. */
     private final SequencedSet<Contact> unchecked = new LinkedHashSet<>();
@@ -93,7 +93,7 @@ public final class Patrol {
     /** Tracks from another shard, as that last judged them. Call it once their rows are in the tables. */
     public void noteArriving(TrackRows tracks) {
         Edition newest = beat.editions().get();
-        boolean hasRules = !newest.book().isEmpty() || !isPledged(newest);
+        boolean hasRules = !newest.book().isEmpty() || !isUpToDate(newest);
         for (int row = 0; row < tracks.size() && hasRules; row++) {
             if (tracks.wasEverShown(row)) {
                 var _ = contacts.add(tracks.id(row), tracks, row, Long.MAX_VALUE);
@@ -116,14 +116,14 @@ public final class Patrol {
         var _ = holds.adopt(contacts.of(occurrence.track()), hold);
     }
 
-    public void receive(int sender, byte[] bulletin) {
-        received.put(sender, bulletin);
+    public void receive(int sender, byte[] neighbourSummary) {
+        received.put(sender, neighbourSummary);
     }
 
     /** Hands over what other shards are to {@link #receive}. */
     public void post(ObjIntConsumer<byte[]> sender) {
-        unsent.forEach((receiver, bulletin) -> {
-            byte[] bytes = bulletin.encode();
+        unsent.forEach((receiver, neighbourSummary) -> {
+            byte[] bytes = neighbourSummary.encode();
             if (bytes.length > 0) {
                 sender.accept(bytes, receiver);
             }
@@ -137,12 +137,12 @@ public final class Patrol {
         nowMs = stepMs;
         Rulebook before = edition.book();
         // Rules that a worker finds, or gets late, may have been confirmed long ago.
-        boolean wasCurrent = !isFirst && isPledged(edition);
+        boolean wasCurrent = !isFirst && isUpToDate(edition);
         edition = beat.editions().get();
         Rulebook book = edition.book();
         firstMs = isFirst ? nowMs : firstMs;
         boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
-        boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isPledged(edition);
+        boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isUpToDate(edition);
         if (wasCurrent && !book.equals(before)) {
             formerShapes.note(edition, before, debuts, nowMs);
             debuts.note(edition, before, nowMs);
@@ -168,13 +168,13 @@ public final class Patrol {
             enlistTheSilent(track -> isFirst || heirs.isHere(track));
         }
         budget.renew(awaitsRules ? 0 : Budget.OF_A_TASK);
-        arrears.step(edition, isPledged(edition), nowMs, late -> carryOn(late, heirs));
-        if (!isPledged(edition) || !book.isEmpty() || !contacts.all().isEmpty()) {
+        arrears.step(edition, isUpToDate(edition), nowMs, late -> carryOn(late, heirs));
+        if (!isUpToDate(edition) || !book.isEmpty() || !contacts.all().isEmpty()) {
             judge(changes, heirs);
         }
         if (isRoundDue) {
             bearers.makeRound(
-                    beat.committed().get().rows(), otherShards().boxed().toList(), this::bulletinTo);
+                    beat.committed().get().rows(), otherShards().boxed().toList(), this::neighbourSummaryTo);
             docket.catchUp();
         }
         if (book.has(Cause.DARK)) {
@@ -191,7 +191,7 @@ public final class Patrol {
             makeRound();
         }
         if (pairs != null) {
-            pairs.step(book, nowMs, isRoundDue, this::bulletinTo);
+            pairs.step(book, nowMs, isRoundDue, this::neighbourSummaryTo);
         }
         contacts.save();
         endedWays.save();
@@ -213,8 +213,8 @@ public final class Patrol {
         return isHere;
     }
 
-    private boolean isPledged(Edition some) {
-        return some.version() >= Pledge.of(shard, tables);
+    private boolean isUpToDate(Edition some) {
+        return some.version() >= AppliedRuleVersion.of(shard, tables);
     }
 
     /** A ship at anchor can be rammed between its reports. Records that are not yet committed may have ended some. */
@@ -274,7 +274,7 @@ public final class Patrol {
                 unchecked.add(contact);
             }
         }
-        if (edition.book().isEmpty() && isPledged(edition)) {
+        if (edition.book().isEmpty() && isUpToDate(edition)) {
             for (Contact contact : List.copyOf(contacts.all())) {
                 if (contact.holds.isEmpty()) {
                     docket.close(contact, true);
@@ -298,7 +298,7 @@ public final class Patrol {
         quota.count(contacts.all());
         List<String> questions = receivers.takeQuestions();
         if (!questions.isEmpty()) {
-            otherShards().forEach(other -> questions.forEach(bulletinTo(other).questions::putString));
+            otherShards().forEach(other -> questions.forEach(neighbourSummaryTo(other).questions::putString));
         }
         receivers.trim(nowMs);
     }
@@ -308,22 +308,22 @@ public final class Patrol {
     }
 
     private void read(int sender, byte[] bytes) {
-        Sections bulletin = Bulletin.decode(bytes);
+        Sections neighbourSummary = NeighbourSummary.decode(bytes);
         if (pairs != null) {
-            pairs.read(sender, bulletin, nowMs);
+            pairs.read(sender, neighbourSummary, nowMs);
         }
-        for (ByteReader in = bulletin.reader(Bulletin.QUESTIONS); in.remaining() > 0; ) {
-            receivers.write(in.getString(), bulletinTo(sender).reception);
-            bulletinTo(sender).isAnswer = true;
+        for (ByteReader in = neighbourSummary.reader(NeighbourSummary.QUESTIONS); in.remaining() > 0; ) {
+            receivers.write(in.getString(), neighbourSummaryTo(sender).reception);
+            neighbourSummaryTo(sender).isAnswer = true;
         }
-        if (bulletin.reader(Bulletin.RECEIPT).remaining() > 0) {
+        if (neighbourSummary.reader(NeighbourSummary.RECEIPT).remaining() > 0) {
             replies.note(sender);
         }
-        receivers.read(bulletin.reader(Bulletin.RECEPTION));
-        bearers.read(sender, bulletin);
+        receivers.read(neighbourSummary.reader(NeighbourSummary.RECEPTION));
+        bearers.read(sender, neighbourSummary);
     }
 
-    private Bulletin bulletinTo(int receiver) {
-        return unsent.computeIfAbsent(receiver, _ -> new Bulletin());
+    private NeighbourSummary neighbourSummaryTo(int receiver) {
+        return unsent.computeIfAbsent(receiver, _ -> new NeighbourSummary());
     }
 }

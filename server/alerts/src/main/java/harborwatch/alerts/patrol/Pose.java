@@ -240,7 +240,7 @@ public final class Pose {
         return pose;
     }
 
-    /** What a {@link Bulletin} adds for releases that read it. */
+    /** What a {@link NeighbourSummary} adds for releases that read it. */
     void writeRemarks(ByteWriter out) {
         if (isCorrected || isBelieved || turn != null || !Float.isNaN(climbMps)) {
             out.putVarint(track)

@@ -4,12 +4,12 @@ import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Rule;
-import harborwatch.model.Aside;
 import harborwatch.model.Correction;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import org.jspecify.annotations.Nullable;
 
 /** The rules about transponders that fall silent, or lie. */
@@ -52,7 +52,7 @@ final class Transponders {
         Observations rows = observations.rows();
         for (int row = 0; row < rows.size(); row++) {
             if (rows.identity[row] != Identity.NONE
-                    && !Aside.is(rows, row)
+                    && !UntrackedReport.is(rows, row)
                     && !rows.sensor[row].startsWith(Correction.SENSOR_PREFIX)) {
                 receivers.hear(rows.sensor[row], rows.time[row]);
                 Contact sender = contacts.find(observations.track(row));

@@ -146,7 +146,7 @@ public final class SignInEndpoints implements Endpoints {
         Replies.when(
                 request,
                 opened,
-                session -> routes.noteDeed(
+                session -> routes.noteAuditEvent(
                         request, session.grant(), () -> Replies.json(request, Map.of("token", session.token()))));
     }
 

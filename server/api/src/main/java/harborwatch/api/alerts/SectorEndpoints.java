@@ -151,11 +151,11 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
                 : registry.update(HOLDERS, Map.of(), Set.of(name), List.of(new Registry.Expected(HOLDERS, name, row)));
     }
 
-    private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {
+    private void listAfter(RoutingContext request, String auditEvent, CompletableFuture<Void> done) {
         Replies.when(request, done, _ -> {
             LOG.info(
                     "sector-{} token={} name=\"{}\"",
-                    deed,
+                    auditEvent,
                     Routes.caller(request).id(),
                     nameIn(request));
             list(request);

@@ -14,8 +14,8 @@ import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.Spool;
-import harborwatch.services.audit.Deed;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditEvent;
+import harborwatch.services.audit.AuditStore;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who changed or exported what, on any node. A deed is among the {@link SavedDeeds} before it is done. If that takes too long, it
+ * Who changed or exported what, on any node. An audit event is among the {@link AuditStore} before it is done. If that takes too long, it
  * is on this node's disk, and is saved later. Thread-safe.
  */
 public final class AuditLog implements Endpoints {
@@ -46,7 +46,7 @@ public final class AuditLog implements Endpoints {
 
     private record Unsaved(String row, CompletableFuture<Boolean> isSavedInTime) {}
 
-    private final SavedDeeds saved;
+    private final AuditStore saved;
     private final Spool spool;
     private final Executor disk = MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
     private final InstantSource clock;
@@ -54,7 +54,7 @@ public final class AuditLog implements Endpoints {
     private boolean isWriting;
     private boolean hasMoreOnDisk;
 
-    public AuditLog(SavedDeeds saved, Spool spool, InstantSource clock) {
+    public AuditLog(AuditStore saved, Spool spool, InstantSource clock) {
         this.saved = saved;
         this.clock = clock;
         this.spool = spool;
@@ -62,8 +62,8 @@ public final class AuditLog implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.onDeed(this::add, clock);
-        routes.beforeDeed(saved::checkRoomFor);
+        routes.onAuditEvent(this::add, clock);
+        routes.beforeAuditEvent(saved::checkRoomFor);
         routes.get("/v1/audit", Access.CORRECT, request -> {
             long to = Params.time(request, "to").orElse(clock.millis() + Verdict.FUTURE_AFTER_MS);
             long from = Math.max(0, Params.time(request, "from").orElse(to - DAY_MS));
@@ -84,22 +84,23 @@ public final class AuditLog implements Endpoints {
         return saved.tidy();
     }
 
-    /** Completes once the deed is saved, or else in this node's log and on its disk. */
-    synchronized CompletableFuture<Void> add(Deed deed) {
-        var unsaved = new Unsaved(Json.MAPPER.writeValueAsString(deed), new CompletableFuture<>());
+    /** Completes once the audit event is saved, or else in this node's log and on its disk. */
+    synchronized CompletableFuture<Void> add(AuditEvent auditEvent) {
+        var unsaved = new Unsaved(Json.MAPPER.writeValueAsString(auditEvent), new CompletableFuture<>());
         boolean isStuck = waiting.values().stream().limit(1).anyMatch(oldest -> oldest.isSavedInTime.isDone());
-        boolean hasRoom = waiting.size() < MOST_WAITING || waiting.containsKey(deed.id());
+        boolean hasRoom = waiting.size() < MOST_WAITING || waiting.containsKey(auditEvent.id());
         if (isStuck || !hasRoom) {
             unsaved.isSavedInTime.complete(false);
         }
         hasMoreOnDisk |= !hasRoom;
         if (hasRoom) {
-            waiting.put(deed.id(), unsaved);
+            waiting.put(auditEvent.id(), unsaved);
             writeSome();
         }
         return unsaved.isSavedInTime
                 .completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS)
-                .thenCompose(isSaved -> isSaved ? CompletableFuture.allOf() : keep(deed.id(), unsaved.row, hasRoom));
+                .thenCompose(
+                        isSaved -> isSaved ? CompletableFuture.allOf() : keep(auditEvent.id(), unsaved.row, hasRoom));
     }
 
     /** Unless it has been saved at the last moment. */
@@ -140,9 +141,9 @@ public final class AuditLog implements Endpoints {
     }
 
     private synchronized void goOnAfter(Map<String, Unsaved> done) {
-        done.forEach((id, deed) -> {
-            boolean isNewest = waiting.remove(id, deed);
-            if (!deed.isSavedInTime.complete(true) && isNewest) {
+        done.forEach((id, auditEvent) -> {
+            boolean isNewest = waiting.remove(id, auditEvent);
+            if (!auditEvent.isSavedInTime.complete(true) && isNewest) {
                 disk.execute(() -> spool.remove(id));
             }
         });

@@ -39,7 +39,7 @@ public final class AdminEndpoints implements Endpoints {
         routes.post("/v1/nodes/:id/drain", Access.MANAGE, request -> setStanding(request, Standing.DRAINING));
         routes.post("/v1/nodes/:id/activate", Access.MANAGE, request -> setStanding(request, Standing.ACTIVE));
         routes.delete("/v1/nodes/:id", Access.MANAGE, request -> setStanding(request, Standing.LEAVING));
-        routes.post("/v1/nodes/:id/vouch", Access.RESCUE, this::vouch);
+        routes.post("/v1/nodes/:id/vouch", Access.RESCUE, this::recoverUnsafely);
         routes.post("/v1/balancer", Access.MANAGE, this::switchBalancer);
         routes.post("/v1/finalize", Access.MANAGE, this::finalizeUpgrade);
         routes.post("/v1/cells/:cell/move", Access.MANAGE, this::moveCell);
@@ -53,10 +53,12 @@ public final class AdminEndpoints implements Endpoints {
         replyWithStatus(request, ready.thenCompose(_ -> cluster.submit(new Request.SetStanding(node, standing))));
     }
 
-    private void vouch(RoutingContext request) {
+    private void recoverUnsafely(RoutingContext request) {
         Params.order(request);
         Replies.when(
-                request, cluster.vouch(node(request)), released -> Replies.json(request, Map.of("released", released)));
+                request,
+                cluster.recoverUnsafely(node(request)),
+                released -> Replies.json(request, Map.of("released", released)));
     }
 
     private void switchBalancer(RoutingContext request) {

@@ -189,8 +189,8 @@ public record ClusterStatus(
                 report.tracks(),
                 report.lagMs(),
                 report.load(),
-                report.strained().thinned().size(),
-                report.strained().closed().size(),
+                report.overloaded().thinned().size(),
+                report.overloaded().closed().size(),
                 sorted(placement.replicas()),
                 movingTo(placement));
     }

@@ -27,7 +27,7 @@ import harborwatch.services.access.Tokens;
 import harborwatch.services.alerts.AlertBackup;
 import harborwatch.services.alerts.DroppedAlerts;
 import harborwatch.services.alerts.OldAlerts;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditStore;
 import harborwatch.services.overflow.Bundle;
 import harborwatch.services.overflow.Overflow;
 import io.vertx.core.Future;
@@ -230,7 +230,7 @@ public final class BackupEndpoints implements Endpoints {
                             .thenApplyAsync(
                                     rows -> partOf(
                                             table == BackupTable.AUDIT && item.asOf() > 0
-                                                    ? SavedDeeds.withOverflowAfter(item.asOf(), rows, overflow)
+                                                    ? AuditStore.withOverflowAfter(item.asOf(), rows, overflow)
                                                     : rows,
                                             part,
                                             parts),
@@ -324,10 +324,10 @@ public final class BackupEndpoints implements Endpoints {
         if (id.equals(GAPS)) {
             Origin origin = Origin.read(new ByteReader(content));
             long now = clock.millis();
-            // Nobody knows for how long the old cluster went on, and its archive had most of its deeds.
+            // Nobody knows for how long the old cluster went on, and its archive had most of its audit events.
             return CompletableFuture.allOf(
                     registry.update(OldAlerts.TABLE, OldAlerts.rowOfLost(new Period(origin.asOf() + 1, now)), Set.of()),
-                    SavedDeeds.noteDropped(registry, now),
+                    AuditStore.noteDropped(registry, now),
                     backups.restoreGaps(origin.gaps(), origin.asOf()));
         }
         if (id.startsWith(Bundle.PREFIX)) {

@@ -74,9 +74,10 @@ public record HoldEndpoints(Holds holds, boolean hasArchive, InstantSource clock
         });
     }
 
-    private void listAfter(RoutingContext request, String deed, CompletableFuture<Void> done) {
+    private void listAfter(RoutingContext request, String auditEvent, CompletableFuture<Void> done) {
         Replies.when(request, done, _ -> {
-            LOG.info("hold-{} token={} id={}", deed, Routes.caller(request).id(), idIn(request));
+            LOG.info(
+                    "hold-{} token={} id={}", auditEvent, Routes.caller(request).id(), idIn(request));
             list(request);
         });
     }

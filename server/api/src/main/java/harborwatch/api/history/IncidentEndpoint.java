@@ -24,8 +24,8 @@ import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.PictureException;
 import harborwatch.services.ApiException;
 import harborwatch.services.alerts.OldAlerts;
-import harborwatch.services.audit.Deed;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditEvent;
+import harborwatch.services.audit.AuditStore;
 import harborwatch.services.holds.Holds;
 import harborwatch.services.incidents.Closures;
 import harborwatch.services.incidents.IncidentBundle;
@@ -61,13 +61,13 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     /** A second apart, so that a bundle outlasts a takeover. */
     private static final int ATTEMPTS = 10;
 
-    private static final long DEEDS_PATIENCE_S = 20;
+    private static final long AUDIT_PATIENCE_S = 20;
 
     private final History history;
     private final AlertSource alerts;
     private final OldAlerts old;
     private final NameDirectory names;
-    private final SavedDeeds deeds;
+    private final AuditStore auditEvents;
     private final Holds holds;
     private final InstantSource clock;
     private final Permits bundles = new Permits(1);
@@ -77,14 +77,14 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
             AlertSource alerts,
             OldAlerts old,
             NameDirectory names,
-            SavedDeeds deeds,
+            AuditStore auditEvents,
             Registry registry,
             InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
         this.old = old;
         this.names = names;
-        this.deeds = deeds;
+        this.auditEvents = auditEvents;
         this.clock = clock;
         holds = new Holds(registry);
     }
@@ -115,15 +115,16 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
         }));
     }
 
-    /** A recent incident needs no archive, so deeds that cannot be read are a gap. */
+    /** A recent incident needs no archive, so audit events that cannot be read are a gap. */
     @Override
-    public IncidentBundle.Entered entered(Period span, Predicate<Deed> isWanted) {
-        SavedDeeds.Page page = deeds.read(span, isWanted)
-                .orTimeout(DEEDS_PATIENCE_S, TimeUnit.SECONDS)
-                .exceptionally(_ -> new SavedDeeds.Page(List.of(), span.from(), null))
+    public IncidentBundle.Entered entered(Period span, Predicate<AuditEvent> isWanted) {
+        AuditStore.Page page = auditEvents
+                .read(span, isWanted)
+                .orTimeout(AUDIT_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionally(_ -> new AuditStore.Page(List.of(), span.from(), null))
                 .join();
         return new IncidentBundle.Entered(
-                page.deeds(),
+                page.auditEvents(),
                 Streams.concat(
                                 new PastNotes(holds.registry()).gap().stream(),
                                 Stream.ofNullable(page.droppedUntil()).map(time -> new Period(0, time)),

@@ -61,7 +61,7 @@ public enum Access {
     }
 
     /** Whether a request that is no GET belongs in the audit log. */
-    public boolean isForDeeds() {
+    public boolean isForAuditEvents() {
         return this != PUBLIC && this != ANY_TOKEN && this != WRITE;
     }
 }

@@ -3,7 +3,7 @@ package harborwatch.api.http;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.services.Json;
 import harborwatch.services.access.Grant;
-import harborwatch.services.audit.Deed;
+import harborwatch.services.audit.AuditEvent;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
@@ -18,7 +18,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs who asks for the past, and tells of each {@link Deed}, before it is done. Thread-safe. */
+/** Logs who asks for the past, and tells of each {@link AuditEvent}, before it is done. Thread-safe. */
 final class Audit {
     private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
 
@@ -33,37 +33,37 @@ final class Audit {
             .asMap();
 
     private final LoggedExports exports = new LoggedExports();
-    private volatile Function<Deed, CompletableFuture<Void>> deeds = _ -> CompletableFuture.allOf();
-    private volatile BiConsumer<RoutingContext, Deed> check = (_, _) -> {};
+    private volatile Function<AuditEvent, CompletableFuture<Void>> auditEvents = _ -> CompletableFuture.allOf();
+    private volatile BiConsumer<RoutingContext, AuditEvent> check = (_, _) -> {};
     private volatile InstantSource clock = InstantSource.system();
 
-    void tell(Function<Deed, CompletableFuture<Void>> listener, InstantSource clusterClock) {
+    void tell(Function<AuditEvent, CompletableFuture<Void>> listener, InstantSource clusterClock) {
         clock = clusterClock;
-        deeds = listener;
+        auditEvents = listener;
     }
 
-    void checkWith(BiConsumer<RoutingContext, Deed> mayRefuse) {
+    void checkWith(BiConsumer<RoutingContext, AuditEvent> mayRefuse) {
         check = mayRefuse;
     }
 
-    /** The deed is on record before it is done, so a kill cannot leave a change or an export that nobody made. */
-    void noteDeed(RoutingContext context, Grant doer, Runnable doIt) {
+    /** The audit event is on record before it is done, so a kill cannot leave a change or an export that nobody made. */
+    void noteAuditEvent(RoutingContext context, Grant doer, Runnable doIt) {
         HttpServerRequest request = context.request();
         long nowMs = clock.millis();
-        var deed = new Deed(
-                Deed.firstIdAt(nowMs) + "-"
+        var auditEvent = new AuditEvent(
+                AuditEvent.firstIdAt(nowMs) + "-"
                         + Integer.toHexString(ThreadLocalRandom.current().nextInt()),
                 nowMs,
                 doer.id(),
                 doer.name(),
                 request.remoteAddress().hostAddress(),
-                DeedText.lineOf(request),
-                DeedText.bodyOf(context),
+                AuditText.lineOf(request),
+                AuditText.bodyOf(context),
                 null);
-        check.accept(context, deed);
-        CompletableFuture<Void> recorded = deeds.apply(deed);
+        check.accept(context, auditEvent);
+        CompletableFuture<Void> recorded = auditEvents.apply(auditEvent);
         context.addHeadersEndHandler(_ -> {
-            var _ = deeds.apply(deed.answered(context.response().getStatusCode()));
+            var _ = auditEvents.apply(auditEvent.answered(context.response().getStatusCode()));
         });
         Replies.when(context, recorded, _ -> {
             // A handler gives back what it holds when the request ends, which must still be to come.
@@ -83,12 +83,12 @@ final class Audit {
                         caller.id(),
                         Json.MAPPER.writeValueAsString(caller.name()),
                         request.remoteAddress().hostAddress(),
-                        Json.MAPPER.writeValueAsString(DeedText.lineOf(request)));
+                        Json.MAPPER.writeValueAsString(AuditText.lineOf(request)));
         if (!request.method().equals(HttpMethod.GET) || recent.putIfAbsent(line, true) == null) {
             LOG.info("{}", line);
         }
         String route = context.currentRoute().getPath();
-        // Any other method's deed is noted once its body has come.
+        // Any other method's audit event is noted once its body has come.
         if (request.method().equals(HttpMethod.GET) && !LOOKS.contains(route)) {
             noteExport(context);
         } else {
@@ -101,7 +101,7 @@ final class Audit {
             context.next();
         } else {
             exports.addOnceGranted(context);
-            noteDeed(context, Routes.caller(context), context::next);
+            noteAuditEvent(context, Routes.caller(context), context::next);
         }
     }
 }

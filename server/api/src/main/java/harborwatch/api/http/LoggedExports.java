@@ -8,7 +8,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
 
-/** An export is one deed, however many pages or parts it has. This knows those that are on record as granted. Thread-safe. */
+/** An export is one audit event, however many pages or parts it has. This knows those that are on record as granted. Thread-safe. */
 final class LoggedExports {
     private static final String BACKUP = "/v1/backup";
     private static final String PLAYBACK = "/v1/history";
@@ -21,7 +21,7 @@ final class LoggedExports {
             .expireAfterWrite(Duration.ofMinutes(10))
             .build();
 
-    /** For a request that has a deed. */
+    /** For a request that has an audit event. */
     void addOnceGranted(RoutingContext request) {
         Export export = exportOf(request);
         request.addHeadersEndHandler(_ -> {

@@ -5,7 +5,7 @@ import harborwatch.control.registry.Registry;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Grant;
 import harborwatch.services.access.Tokens;
-import harborwatch.services.audit.Deed;
+import harborwatch.services.audit.AuditEvent;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
@@ -146,7 +146,7 @@ public final class Routes {
     }
 
     public void delete(String path, Access access, Handler<RoutingContext> handler) {
-        noteDeeds(add(HttpMethod.DELETE, path, access), access).handler(handler);
+        noteAuditEvents(add(HttpMethod.DELETE, path, access), access).handler(handler);
     }
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#order}. */
@@ -173,39 +173,39 @@ public final class Routes {
         Route route =
                 add(method, path, access).handler(request -> Upload.receive(request, maxBytes, turnstile, memory));
         // A sender can hold a body back until after its token is revoked.
-        return noteDeeds(checkToken(route, access), access);
+        return noteAuditEvents(checkToken(route, access), access);
     }
 
-    private Route noteDeeds(Route route, Access access) {
-        return !access.isForDeeds()
+    private Route noteAuditEvents(Route route, Access access) {
+        return !access.isForAuditEvents()
                 ? route
                 : route.handler(request -> {
                     if (LoggedExports.isPagedByTime(request)) {
                         audit.noteExport(request);
                     } else {
-                        noteDeed(request, caller(request), request::next);
+                        noteAuditEvent(request, caller(request), request::next);
                     }
                 });
     }
 
-    /** Tells the listener of each deed before it is done, and again once it is answered. It must not block or fail. */
-    public void onDeed(Function<Deed, CompletableFuture<Void>> listener, InstantSource clock) {
+    /** Tells the listener of each audit event before it is done, and again once it is answered. It must not block or fail. */
+    public void onAuditEvent(Function<AuditEvent, CompletableFuture<Void>> listener, InstantSource clock) {
         audit.tell(listener, clock);
     }
 
-    /** The check may refuse a deed by throwing. It is not asked about an admin's work, which must always go on. */
-    public void beforeDeed(Consumer<Deed> check) {
-        audit.checkWith((request, deed) -> {
+    /** The check may refuse an audit event by throwing. It is not asked about an admin's work, which must always go on. */
+    public void beforeAuditEvent(Consumer<AuditEvent> check) {
+        audit.checkWith((request, auditEvent) -> {
             Access access = request.get(ACCESS);
             if (access != Access.MANAGE && access != Access.RESCUE) {
-                check.accept(deed);
+                check.accept(auditEvent);
             }
         });
     }
 
     /** For an endpoint that takes no token, and finds out for itself who asks. */
-    public void noteDeed(RoutingContext request, Grant doer, Runnable doIt) {
-        audit.noteDeed(request, doer, doIt);
+    public void noteAuditEvent(RoutingContext request, Grant doer, Runnable doIt) {
+        audit.noteAuditEvent(request, doer, doIt);
     }
 
     /** Tells of every reply to a POST, also of those that its handler never sees. Call it before adding that. */

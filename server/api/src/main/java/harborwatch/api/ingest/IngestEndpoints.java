@@ -10,7 +10,6 @@ import harborwatch.api.http.Limits;
 import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.model.Aside;
 import harborwatch.model.AwakeTime;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -19,6 +18,7 @@ import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Grant;
@@ -446,7 +446,7 @@ public final class IngestEndpoints implements Endpoints {
                 .refusals()
                 .forEach(refusal ->
                         sensors.onRefused(refusal.sensor(), refusal.lines(), refusal.reason(), refusal.detail()));
-        if (Aside.isAnyIn(submission.batch())) {
+        if (UntrackedReport.isAnyIn(submission.batch())) {
             bearings.onSaved(submission.savedBearings());
         }
         return new Verdicts(submission.saved(), submission.refusals(), outcome.thinningByShard());
@@ -470,7 +470,7 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
-        if (Aside.isAnyIn(submission.batch()) && !bearings.areAllowed()) {
+        if (UntrackedReport.isAnyIn(submission.batch()) && !bearings.areAllowed()) {
             submission.refuseBearings("bearing_deg is taken only once the upgrade is finalized");
         }
     }

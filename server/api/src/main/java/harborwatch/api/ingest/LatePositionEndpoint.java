@@ -8,7 +8,6 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.model.Aside;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Condition;
@@ -16,6 +15,7 @@ import harborwatch.model.DistressLane;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
@@ -85,7 +85,7 @@ public record LatePositionEndpoint(
         CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
         for (int row = 0; row < rows.size(); row++) {
             rows.seq[row] = seqOf(rows, row);
-            Aside.setLate(rows, row, nowMs);
+            UntrackedReport.setLate(rows, row, nowMs);
         }
         return storeByShard(rows)
                 .thenComposeAsync(left -> {
@@ -154,7 +154,7 @@ public record LatePositionEndpoint(
                 lines.refuse(row, row + 1, Verdict.FORBIDDEN, "this token may not write as " + rows.sensor[row]);
             } else if (isMuted.test(rows.sensor[row])) {
                 lines.refuse(row, row + 1, Verdict.MUTED, "an admin has muted this sensor");
-            } else if (rows.identity[row] == Identity.NONE || Aside.isBearing(rows, row)) {
+            } else if (rows.identity[row] == Identity.NONE || UntrackedReport.isBearing(rows, row)) {
                 lines.refuse(row, row + 1, Verdict.INVALID, "a late position needs an identity, and is no bearing");
             } else if (rows.time[row] > nowMs + Verdict.FUTURE_AFTER_MS) {
                 lines.refuse(row, row + 1, Verdict.FUTURE, Refusal.explain(Verdict.FUTURE, rows.time[row], nowMs));

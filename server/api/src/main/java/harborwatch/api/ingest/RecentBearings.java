@@ -6,13 +6,13 @@ import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
-import harborwatch.model.Aside;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
@@ -52,8 +52,8 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
                     rows.time[row],
                     Degrees.fromE7(rows.latE7[row]),
                     Degrees.fromE7(rows.lonE7[row]),
-                    Aside.bearingDeg(rows, row),
-                    Float.isNaN(Aside.errDeg(rows, row)) ? null : Aside.errDeg(rows, row),
+                    UntrackedReport.bearingDeg(rows, row),
+                    Float.isNaN(UntrackedReport.errDeg(rows, row)) ? null : UntrackedReport.errDeg(rows, row),
                     Identity.text(rows.identity[row], rows.identityText[row]));
         }
     }

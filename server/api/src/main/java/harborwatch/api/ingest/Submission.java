@@ -1,7 +1,7 @@
 package harborwatch.api.ingest;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -98,6 +98,6 @@ final class Submission {
     }
 
     private IntStream bearings() {
-        return IntStream.range(0, batch.size()).filter(row -> Aside.isBearing(batch, row));
+        return IntStream.range(0, batch.size()).filter(row -> UntrackedReport.isBearing(batch, row));
     }
 }

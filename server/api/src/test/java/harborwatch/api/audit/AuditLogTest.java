@@ -11,8 +11,8 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Levels;
 import harborwatch.services.Json;
-import harborwatch.services.audit.Deed;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditEvent;
+import harborwatch.services.audit.AuditStore;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.fakes.FakeSpool;
@@ -51,7 +51,7 @@ final class AuditLogTest {
     private final FakeDisks disks = new FakeDisks(node, 3, 3 << 20);
     private final Path folder;
     private final FolderArchive archive;
-    private SavedDeeds saved;
+    private AuditStore saved;
     private AuditLog log;
 
     AuditLogTest(@TempDir Path folder) {
@@ -63,13 +63,13 @@ final class AuditLogTest {
     }
 
     @Test
-    void deedsMoveToTheArchiveAndExpireThereButNotByALeapOfTheClock() {
+    void auditEventsMoveToTheArchiveAndExpireThereButNotByALeapOfTheClock() {
         passDays(3);
         nowMs.addAndGet(1000 * DAY_MS);
         log.tidy().join();
         nowMs.addAndGet(-1000 * DAY_MS);
         assertThat(node.table("audit")).isEmpty();
-        assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
+        assertThat(read().auditEvents()).map(AuditEvent::status).containsExactly(200, 200, 200);
 
         passDays(7);
         assertThat(days()).containsExactly(4L, 5L, 6L, 7L, 8L, 9L);
@@ -99,7 +99,7 @@ final class AuditLogTest {
     }
 
     @Test
-    void anEmptyMountPointTakesNoDeedAndIsNotReadAsEmpty() throws IOException {
+    void anEmptyMountPointTakesNoAuditEventAndIsNotReadAsEmpty() throws IOException {
         passDays(1);
         archive.unmount();
         startWith(archive);
@@ -143,7 +143,7 @@ final class AuditLogTest {
     @Test
     void aFloodDropsNothingWhileTheArchiveWorks() {
         flood("t", "n", 2_000);
-        assertThat(read().deeds()).hasSize(2_000);
+        assertThat(read().auditEvents()).hasSize(2_000);
         assertThat(read().droppedUntil()).isNull();
         log.tidy().join();
     }
@@ -153,15 +153,16 @@ final class AuditLogTest {
         startWith(null);
         flood("a", "Ada", 1);
         flood("e", "Eve", 2_000);
-        assertThat(read().deeds()).hasSize(2_001);
-        assertThatThrownBy(() -> saved.checkRoomFor(deed("t", "Eve", null))).hasMessageContaining("fill your room");
-        saved.checkRoomFor(deed("t", "Ada", null));
+        assertThat(read().auditEvents()).hasSize(2_001);
+        assertThatThrownBy(() -> saved.checkRoomFor(auditEvent("t", "Eve", null)))
+                .hasMessageContaining("fill your room");
+        saved.checkRoomFor(auditEvent("t", "Ada", null));
 
         nowMs.addAndGet(8 * DAY_MS);
-        saved.checkRoomFor(deed("t", "Eve", null));
+        saved.checkRoomFor(auditEvent("t", "Eve", null));
         flood("e", "Eve", 700);
 
-        assertThat(read().deeds()).hasSizeLessThan(2_000).first().returns("Ada", Deed::name);
+        assertThat(read().auditEvents()).hasSizeLessThan(2_000).first().returns("Ada", AuditEvent::name);
         assertThat(read().droppedUntil()).isBetween(START_MS + 2, START_MS + 2_001);
     }
 
@@ -181,7 +182,7 @@ final class AuditLogTest {
     }
 
     private void checkRoomFor(String request, String body) {
-        saved.checkRoomFor(new Deed("", nowMs.get(), "e", "Eve", "f", request, body, null));
+        saved.checkRoomFor(new AuditEvent("", nowMs.get(), "e", "Eve", "f", request, body, null));
     }
 
     @Test
@@ -195,7 +196,7 @@ final class AuditLogTest {
     }
 
     @Test
-    void deedsThatNoMajorityOfDisksTakesStayInTheRegistry() {
+    void auditEventsThatNoMajorityOfDisksTakesStayInTheRegistry() {
         startWith(null);
         disks.down.addAll(List.of(2, 3));
         flood("t", "n", 700);
@@ -212,45 +213,49 @@ final class AuditLogTest {
         log.tidy().exceptionallyCompose(_ -> log.tidy()).join();
 
         assertThat(disks.on(1).all()).isEmpty();
-        assertThat(read().deeds()).hasSize(700);
+        assertThat(read().auditEvents()).hasSize(700);
     }
 
     @Test
-    void withNoArchiveNobodyPushesOutAnothersDeeds() {
+    void withNoArchiveNobodyPushesOutAnothersAuditEvents() {
         startWith(null);
         flood("a", "Ada", 20);
         flood("b", "Bob", 20);
         flood("namesake", "Bob", 700);
         IntStream.range(0, 700).forEach(session -> flood("session-" + session, "Eve", 1));
-        assertThat(read().deeds())
-                .filteredOn(deed -> deed.token().length() == 1)
+        assertThat(read().auditEvents())
+                .filteredOn(auditEvent -> auditEvent.token().length() == 1)
                 .hasSize(40);
     }
 
     @Test
-    void withNoArchiveNobodyPushesOutTheirOwnDeeds() {
+    void withNoArchiveNobodyPushesOutTheirOwnAuditEvents() {
         startWith(null);
         flood("t", "n", 700);
-        assertThat(read().deeds()).map(Deed::time).contains(START_MS + 1).hasSize(700);
+        assertThat(read().auditEvents())
+                .map(AuditEvent::time)
+                .contains(START_MS + 1)
+                .hasSize(700);
         assertThat(read().droppedUntil()).isNull();
 
         List.of(1, 2, 3).forEach(each -> disks.filesOf(each).clear());
-        assertThat(read().droppedUntil()).isEqualTo(nowMs.get() - read().deeds().size());
+        assertThat(read().droppedUntil())
+                .isEqualTo(nowMs.get() - read().auditEvents().size());
     }
 
     @Test
-    void aDeedThatIsDoneWhileTheControllerIsAwayOutlastsAKill() {
+    void anAuditEventThatIsDoneWhileTheControllerIsAwayOutlastsAKill() {
         node.commit = new CompletableFuture<>();
         for (int each = 0; each < 3; each++) {
             nowMs.incrementAndGet();
-            log.add(deed("t", "n", 200)).join();
+            log.add(auditEvent("t", "n", 200)).join();
         }
 
         node.commit = CompletableFuture.allOf();
         startWith(null);
         log.start();
         awaitEmptySpool();
-        assertThat(read().deeds()).map(Deed::status).containsExactly(200, 200, 200);
+        assertThat(read().auditEvents()).map(AuditEvent::status).containsExactly(200, 200, 200);
     }
 
     @Test
@@ -260,7 +265,7 @@ final class AuditLogTest {
         Files.writeString(anObject(), "damaged");
         flood("t", "n", 2);
         log.tidy().join();
-        assertThat(saved.read(new Period(nowMs.get(), nowMs.get())).join().deeds())
+        assertThat(saved.read(new Period(nowMs.get(), nowMs.get())).join().auditEvents())
                 .hasSize(1);
     }
 
@@ -271,12 +276,12 @@ final class AuditLogTest {
         Path later = Files.writeString(anObject(), "damaged");
         var rows = new ArrayList<String>();
         for (nowMs.set(START_MS); rows.size() < 10_001; nowMs.incrementAndGet()) {
-            rows.add(Json.MAPPER.writeValueAsString(deed("t", "n", 200)));
+            rows.add(Json.MAPPER.writeValueAsString(auditEvent("t", "n", 200)));
         }
         Files.write(Files.createDirectory(later.resolveSibling("../2027-01-15")).resolve("old.jsonl"), rows);
-        SavedDeeds.Page page =
+        AuditStore.Page page =
                 saved.read(new Period(START_MS, START_MS + 2 * DAY_MS)).join();
-        assertThat(page.deeds()).hasSize(10_000);
+        assertThat(page.auditEvents()).hasSize(10_000);
         assertThat(page.next()).isEqualTo(START_MS + 10_000);
     }
 
@@ -287,9 +292,9 @@ final class AuditLogTest {
                 IntStream.range(0, 700)
                         .mapToObj(_ -> {
                             nowMs.incrementAndGet();
-                            return deed("t", "n", 200);
+                            return auditEvent("t", "n", 200);
                         })
-                        .collect(Collectors.toMap(Deed::id, Json.MAPPER::writeValueAsString)));
+                        .collect(Collectors.toMap(AuditEvent::id, Json.MAPPER::writeValueAsString)));
         fill.run();
         // This node learns of those only by asking the controller.
         node.unheard.put("audit", node.table("audit"));
@@ -304,9 +309,9 @@ final class AuditLogTest {
     }
 
     private void startWith(@Nullable FolderArchive shelf) {
-        saved = new SavedDeeds(
+        saved = new AuditStore(
                 node,
-                Optional.ofNullable(shelf).map(it -> it.archiver().deeds()),
+                Optional.ofNullable(shelf).map(it -> it.archiver().auditEvents()),
                 disks.on(1),
                 () -> Levels.THIRD,
                 () -> Optional.of(holds),
@@ -316,22 +321,22 @@ final class AuditLogTest {
 
     private void passDays(int days) {
         for (int day = 0; day < days; day++) {
-            log.add(deed("t", "n", null)).join();
-            log.add(deed("t", "n", 200)).join();
+            log.add(auditEvent("t", "n", null)).join();
+            log.add(auditEvent("t", "n", 200)).join();
             nowMs.addAndGet(DAY_MS);
             log.tidy().join();
         }
     }
 
-    private void flood(String token, String name, int deeds) {
-        for (int each = 0; each < deeds; each++) {
+    private void flood(String token, String name, int auditEvents) {
+        for (int each = 0; each < auditEvents; each++) {
             nowMs.incrementAndGet();
-            log.add(deed(token, name, 200)).join();
+            log.add(auditEvent(token, name, 200)).join();
             awaitEmptySpool();
         }
     }
 
-    /** A deed that takes over a second goes there first. */
+    /** An audit event that takes over a second goes there first. */
     private void awaitEmptySpool() {
         for (int waits = 0; waits < 3_000 && !spool.rows.isEmpty(); waits++) {
             LockSupport.parkNanos(10_000_000);
@@ -339,16 +344,23 @@ final class AuditLogTest {
         assertThat(spool.rows).isEmpty();
     }
 
-    private SavedDeeds.Page read() {
+    private AuditStore.Page read() {
         return saved.read(new Period(START_MS, nowMs.get())).join();
     }
 
     private List<Long> days() {
-        return Lists.transform(read().deeds(), deed -> (deed.time() - START_MS) / DAY_MS);
+        return Lists.transform(read().auditEvents(), auditEvent -> (auditEvent.time() - START_MS) / DAY_MS);
     }
 
-    private Deed deed(String token, String name, @Nullable Integer status) {
-        return new Deed(
-                Deed.firstIdAt(nowMs.get()) + "-1", nowMs.get(), token, name, "f", "POST /", "x".repeat(3_000), status);
+    private AuditEvent auditEvent(String token, String name, @Nullable Integer status) {
+        return new AuditEvent(
+                AuditEvent.firstIdAt(nowMs.get()) + "-1",
+                nowMs.get(),
+                token,
+                name,
+                "f",
+                "POST /",
+                "x".repeat(3_000),
+                status);
     }
 }

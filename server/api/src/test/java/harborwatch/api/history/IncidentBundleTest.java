@@ -15,7 +15,6 @@ import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
@@ -23,12 +22,13 @@ import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
-import harborwatch.services.audit.Deed;
+import harborwatch.services.audit.AuditEvent;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.incidents.Actions;
 import harborwatch.services.incidents.IncidentBundle;
@@ -60,7 +60,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
 
     private final TrackedObservations saved = new TrackedObservations();
     private final FakeNode registry = new FakeNode();
-    private final List<Deed> deeds = new ArrayList<>();
+    private final List<AuditEvent> auditEvents = new ArrayList<>();
     private final List<Alert> open = new ArrayList<>();
     private long identity = Identity.NONE;
 
@@ -78,7 +78,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     void aLatePositionOfThePeriodIsThereThoughItCameAfterIt() throws IOException {
         Observations rows = saved.rows();
         for (long measured : new long[] {FROM + 1_000, FROM + 61_000}) {
-            Aside.setLate(rows, rows.add("satellite", measured - FROM, measured, 0, 0), FROM + 3_600_000);
+            UntrackedReport.setLate(rows, rows.add("satellite", measured - FROM, measured, 0, 0), FROM + 3_600_000);
             saved.tracks().add(7);
         }
         assertThat(linesOf("observations.jsonl")).singleElement().asString().contains("" + (FROM + 1_000));
@@ -113,7 +113,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
         log("POST /v1/tracks/7/notes", "{'text':'moved'}", 200);
         var moved = new Note(Note.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9");
 
-        assertThat(new Actions(List.of(), LongSet.of(7, 8), Set.of()).among(deeds, List.of(moved)))
+        assertThat(new Actions(List.of(), LongSet.of(7, 8), Set.of()).among(auditEvents, List.of(moved)))
                 .hasSize(1);
     }
 
@@ -160,8 +160,8 @@ class IncidentBundleTest implements IncidentBundle.Source {
         alert.acknowledged = new Alert.Mark("Boris", FROM + 9_050);
         open.add(alert.toAlert());
         String body = "{\"action\":\"acknowledge\"}";
-        deeds.add(new Deed("", FROM + 2_000, "t", "Anna", "f", "POST /v1/alerts/a", body, 200));
-        deeds.add(new Deed("", FROM + 9_000, "t", "Boris", "f", "POST /v1/alerts/a", body, 200));
+        auditEvents.add(new AuditEvent("", FROM + 2_000, "t", "Anna", "f", "POST /v1/alerts/a", body, 200));
+        auditEvents.add(new AuditEvent("", FROM + 9_000, "t", "Boris", "f", "POST /v1/alerts/a", body, 200));
 
         assertThat(linesOf("actions.jsonl"))
                 .filteredOn(line -> line.contains("acknowledge"))
@@ -171,7 +171,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
 
     @Test
     void aCorrectionOfUnknownOutcomeIsAGap() throws IOException {
-        deeds.add(new Deed(
+        auditEvents.add(new AuditEvent(
                 "", FROM + 5, "t", "Ada", "f", "POST /v1/corrections", "{\"action\":\"end\",\"track\":\"7\"}", null));
         assertThat(String.join("", linesOf("incident.json"))).containsPattern("action_gaps[^]]*" + (FROM + 5));
         assertThat(linesOf("actions.jsonl")).noneMatch(line -> line.contains("end"));
@@ -208,7 +208,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     }
 
     private void noteHoursBefore(int hours, String track, String body) {
-        deeds.add(new Deed(
+        auditEvents.add(new AuditEvent(
                 "",
                 FROM - hours * 3_600_000L,
                 "t",
@@ -225,14 +225,15 @@ class IncidentBundleTest implements IncidentBundle.Source {
     }
 
     private void log(String request, String body, int status) {
-        deeds.add(new Deed("", FROM + deeds.size(), "t", "Ada", "f", request, body.replace('\'', '"'), status));
+        auditEvents.add(new AuditEvent(
+                "", FROM + auditEvents.size(), "t", "Ada", "f", request, body.replace('\'', '"'), status));
     }
 
     @Override
-    public IncidentBundle.Entered entered(Period span, Predicate<Deed> isWanted) {
+    public IncidentBundle.Entered entered(Period span, Predicate<AuditEvent> isWanted) {
         return new IncidentBundle.Entered(
-                deeds.stream()
-                        .filter(deed -> span.contains(deed.time()))
+                auditEvents.stream()
+                        .filter(auditEvent -> span.contains(auditEvent.time()))
                         .filter(isWanted)
                         .toList(),
                 List.of(),

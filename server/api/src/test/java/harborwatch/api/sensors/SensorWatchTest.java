@@ -3,9 +3,9 @@ package harborwatch.api.sensors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.control.registry.Tables;
-import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.SensorAlarm;
@@ -107,7 +107,7 @@ public class SensorWatchTest implements Peers {
         for (int second = 0; second < 60 * (minutes + 12); second += 5) {
             if (second < 60 * minutes) {
                 var batch = new Observations();
-                Aside.setBearing(batch, batch.add("finder", second, nowMs.get(), 0, 0), 70, 2);
+                UntrackedReport.setBearing(batch, batch.add("finder", second, nowMs.get(), 0, 0), 70, 2);
                 ofNode2.hear(batch, 0, 1);
             }
             sensors.watch(2);

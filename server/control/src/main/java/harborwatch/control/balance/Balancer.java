@@ -23,11 +23,11 @@ public final class Balancer {
     /** If {@code from} is {@code to}, the cells only stop being hashed. */
     public record Move(CellSet cells, int from, int to) {}
 
-    private static final double STRAINED_BUSY_FRACTION = 0.6;
+    private static final double OVERLOADED_BUSY_FRACTION = 0.6;
     private static final double EASY_BUSY_FRACTION = 0.4;
-    private static final int STRAINED_ROUNDS = 3;
+    private static final int OVERLOADED_ROUNDS = 3;
     private static final long FALLING_BEHIND_MS = 500;
-    private static final double STRAINED_OVER_MEAN = 1.2;
+    private static final double OVERLOADED_OVER_MEAN = 1.2;
     private static final double UNEVEN_OVER_MEAN = 1.25;
     private static final double VERY_UNEVEN_OVER_MEAN = 1.5;
     /** Below this, being busier than others delays little, so more unevenness is let be. */
@@ -38,12 +38,12 @@ public final class Balancer {
     private static final double IDLE_OF_MEAN = 0.6;
     private static final double LEAST_RATE_TO_LEVEL = 2_000;
     private static final long JOIN_EVERY_MS = 20_000;
-    private static final double MOST_STRAINED_TO_GATHER = 0.1;
+    private static final double MOST_OVERLOADED_TO_GATHER = 0.1;
 
     /** Water can cost a new node several times what it cost a warm one. So it gets this share of a worker's time at once, at most. */
     private static final double NEWCOMERS_SLICE = 0.08;
 
-    /** What a slice costs shows within this time, and so does a strain that only paused. */
+    /** What a slice costs shows within this time, and so does an overload that only paused. */
     private static final long SHOWS_WITHIN_MS = 3_000;
 
     /** A shard that has been opened is filled with no rests for so long. */
@@ -54,7 +54,7 @@ public final class Balancer {
     private final Heat recent = new Heat(3, 256);
     private final Heat lasting = new Heat(24, 64);
     private final Gathering gathering = new Gathering();
-    private final Map<Integer, Integer> strainedRounds = new HashMap<>();
+    private final Map<Integer, Integer> overloadedRounds = new HashMap<>();
     private final Map<Integer, Long> restsUntilMs = new HashMap<>();
     private final Map<Integer, Long> fullUntilMs = new HashMap<>();
     private Set<Integer> newcomers = Set.of();
@@ -91,10 +91,10 @@ public final class Balancer {
             ShardReport.Load load = report.load();
             if (load != null) {
                 workers.add(report.shard());
-                int before = strainedRounds.getOrDefault(report.shard(), 0);
+                int before = overloadedRounds.getOrDefault(report.shard(), 0);
                 // A queue that is growing would reach its limit before the usual rounds had passed.
-                int rounds = before + (load.lagMs() > FALLING_BEHIND_MS ? STRAINED_ROUNDS : 1);
-                strainedRounds.put(report.shard(), load.busyFraction() > STRAINED_BUSY_FRACTION ? rounds : 0);
+                int rounds = before + (load.lagMs() > FALLING_BEHIND_MS ? OVERLOADED_ROUNDS : 1);
+                overloadedRounds.put(report.shard(), load.busyFraction() > OVERLOADED_BUSY_FRACTION ? rounds : 0);
                 if (load.lagMs() > GroupReport.KEEPING_UP_MS) {
                     fullUntilMs.put(report.shard(), nowMs + SHOWS_WITHIN_MS);
                 }
@@ -112,7 +112,7 @@ public final class Balancer {
         Set<Integer> freeSpares = new TreeSet<>(Sets.intersection(free, spares));
         free.removeAll(spares);
         fillOpened(now, free);
-        List<Move> moves = relieveStrained(now, free);
+        List<Move> moves = relieveOverloaded(now, free);
         moves.forEach(move -> gathering.spare(move.from()));
         if (moves.isEmpty() && free.containsAll(workers) && workers.stream().allMatch(this::hasTime)) {
             freeSpares.forEach(shard -> Levelling.empty(now, shard));
@@ -121,7 +121,8 @@ public final class Balancer {
         if (moves.isEmpty() && lasting.isWarm()) {
             var usual = layOut(lasting, expected, workers);
             if (gathers
-                    && workers.stream().filter(this::isStrained).count() <= MOST_STRAINED_TO_GATHER * workers.size()) {
+                    && workers.stream().filter(this::isOverloaded).count()
+                            <= MOST_OVERLOADED_TO_GATHER * workers.size()) {
                 moves = gathering.advance(usual, Sets.filter(free, this::hasTime), nowMs);
             }
             if (moves.isEmpty() && !(gathers && gathering.isUnderWay())) {
@@ -157,7 +158,7 @@ public final class Balancer {
                         && !newcomers.contains(shard)
                         && hasTime(shard)
                         && layout.costOf(shard) < IDLE_OF_MEAN * mean));
-        IntPredicate gives = shard -> free.contains(shard) && layout.costOf(shard) > STRAINED_OVER_MEAN * mean;
+        IntPredicate gives = shard -> free.contains(shard) && layout.costOf(shard) > OVERLOADED_OVER_MEAN * mean;
         for (int pass = 0; pass < FILLING_PASSES && !takers.isEmpty(); pass++) {
             layout.coldestFirst()
                     .reversed()
@@ -165,10 +166,10 @@ public final class Balancer {
         }
     }
 
-    private List<Move> relieveStrained(Layout layout, Set<Integer> free) {
+    private List<Move> relieveOverloaded(Layout layout, Set<Integer> free) {
         double mean = layout.meanCost();
         IntPredicate gives = shard ->
-                isStrained(shard) && layout.costOf(shard) > Math.max(STRAINED_OVER_MEAN * mean, EASY_BUSY_FRACTION);
+                isOverloaded(shard) && layout.costOf(shard) > Math.max(OVERLOADED_OVER_MEAN * mean, EASY_BUSY_FRACTION);
         // When every worker is short of time, a move only adds work.
         IntPredicate takes = shard -> free.contains(shard) && hasTime(shard);
         layout.coldestFirst().reversed().stream()
@@ -203,10 +204,10 @@ public final class Balancer {
     }
 
     private boolean hasTime(int shard) {
-        return strainedRounds.getOrDefault(shard, 0) == 0 && !fullUntilMs.containsKey(shard);
+        return overloadedRounds.getOrDefault(shard, 0) == 0 && !fullUntilMs.containsKey(shard);
     }
 
-    private boolean isStrained(int shard) {
-        return strainedRounds.getOrDefault(shard, 0) >= STRAINED_ROUNDS;
+    private boolean isOverloaded(int shard) {
+        return overloadedRounds.getOrDefault(shard, 0) >= OVERLOADED_ROUNDS;
     }
 }

@@ -3,7 +3,7 @@ package harborwatch.control.plan;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import java.util.List;
 import java.util.Set;
 
@@ -28,7 +28,7 @@ public record GroupReport(
         int cells,
         int load,
         long lagMs,
-        StrainedAreas strained,
+        OverloadedAreas overloaded,
         boolean moved,
         boolean hasRoom,
         List<Integer> unreached,
@@ -57,7 +57,7 @@ public record GroupReport(
                 cells,
                 load,
                 lagMs,
-                StrainedAreas.NONE,
+                OverloadedAreas.NONE,
                 false,
                 true,
                 List.of(),
@@ -75,7 +75,7 @@ public record GroupReport(
                 cells,
                 load,
                 lagMs,
-                strained,
+                overloaded,
                 finished,
                 hasRoom,
                 unreached,
@@ -93,7 +93,7 @@ public record GroupReport(
                 cells,
                 load,
                 lagMs,
-                strained,
+                overloaded,
                 moved,
                 room,
                 nodes,
@@ -111,7 +111,7 @@ public record GroupReport(
                 cells,
                 load,
                 lagMs + moreMs,
-                strained,
+                overloaded,
                 moved,
                 hasRoom,
                 unreached,
@@ -131,7 +131,7 @@ public record GroupReport(
                 cells,
                 load,
                 lagMs,
-                strained,
+                overloaded,
                 moved,
                 hasRoom,
                 unreached,
@@ -143,7 +143,7 @@ public record GroupReport(
         Lists.writeInts(out, members);
         Lists.writeInts(out, successors);
         out.putVarint(tracks).putVarint(cells).putVarint(load).putVarint(lagMs);
-        strained.write(out);
+        overloaded.write(out);
         out.putByte(moved ? 1 : 0).putByte(hasRoom ? 1 : 0);
         Lists.writeInts(out, unreached);
         out.putVarint(heldTracks);
@@ -160,7 +160,7 @@ public record GroupReport(
                 in.getVarintAsInt(),
                 in.getVarintAsInt(),
                 in.getVarint(),
-                StrainedAreas.read(in),
+                OverloadedAreas.read(in),
                 in.getByte() == 1,
                 in.getByte() == 1,
                 Lists.readInts(in),

@@ -9,7 +9,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.Cells;
 import harborwatch.model.Degrees;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardReport;
 import java.util.ArrayList;
@@ -288,7 +288,7 @@ class BalancerTest {
         rates[shard] = own.length * ratePerSample;
         float busy = (float) Math.min(1, rates[shard] / WORKER_CAPACITY / speeds.applyAsDouble(shard));
         var load = new ShardReport.Load(
-                (float) rates[shard], busy, lagsMs.applyAsInt(shard), false, own, StrainedAreas.NONE);
+                (float) rates[shard], busy, lagsMs.applyAsInt(shard), false, own, OverloadedAreas.NONE);
         return new ShardReport(shard, 1, LogPosition.START, nowMs, 0, 0, cells, load);
     }
 

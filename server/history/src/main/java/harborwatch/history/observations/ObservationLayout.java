@@ -11,13 +11,13 @@ import harborwatch.history.archive.PackWriter;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
-import harborwatch.model.Aside;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.stream.segment.LaneReader;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.SegmentEncoder;
@@ -141,7 +141,8 @@ public final class ObservationLayout implements Layout {
 
     private static boolean isIn(List<Extent> extents, Observations rows, int row) {
         for (Extent extent : extents) {
-            if ((extent.period().contains(rows.time[row]) || extent.period().contains(Aside.measuredMs(rows, row)))
+            if ((extent.period().contains(rows.time[row])
+                            || extent.period().contains(UntrackedReport.measuredMs(rows, row)))
                     && extent.box().contains(rows.latE7[row], rows.lonE7[row])) {
                 return true;
             }
@@ -183,7 +184,7 @@ public final class ObservationLayout implements Layout {
         var footprint = new Footprint();
         for (int row = 0; row < rows.size(); row++) {
             footprint.add(rows.latE7[row], rows.lonE7[row]);
-            if (Aside.isLate(rows, row)) {
+            if (UntrackedReport.isLate(rows, row)) {
                 out.index(Index.IDENTITY, HAS_LATE, out.nextBlock());
             }
         }

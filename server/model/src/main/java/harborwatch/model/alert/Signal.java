@@ -1,11 +1,11 @@
 package harborwatch.model.alert;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ public record Signal(
         char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
         boolean signals = condition != Condition.NONE
                 && (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition))
-                && !Aside.is(rows, row)
+                && !UntrackedReport.is(rows, row)
                 && !rows.sensor[row].startsWith(Correction.SENSOR_PREFIX);
         return signals ? condition : Condition.NONE;
     }

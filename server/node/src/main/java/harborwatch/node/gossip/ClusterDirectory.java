@@ -5,7 +5,7 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class ClusterDirectory implements Directory {
     private final StateCopy copy;
     private final Map<Integer, Answer> failsAlone = new ConcurrentHashMap<>();
     private final Map<Integer, Leader> leaders = new ConcurrentHashMap<>();
-    private final Map<Integer, StrainedAreas> strained = new ConcurrentHashMap<>();
+    private final Map<Integer, OverloadedAreas> overloaded = new ConcurrentHashMap<>();
     private final ClusterLevel level;
     private volatile Runnable onNewLeader = () -> {};
     private volatile long readersLagMs;
@@ -56,12 +56,12 @@ public final class ClusterDirectory implements Directory {
     }
 
     void note(GroupReport report) {
-        strained.put(report.group(), report.strained());
+        overloaded.put(report.group(), report.overloaded());
     }
 
     @Override
-    public StrainedAreas strainedAreas(int shard) {
-        return strained.getOrDefault(shard, StrainedAreas.NONE);
+    public OverloadedAreas overloadedAreas(int shard) {
+        return overloaded.getOrDefault(shard, OverloadedAreas.NONE);
     }
 
     void noteReadersLag(long ms) {

@@ -130,7 +130,7 @@ public final class FollowerPace {
     private long reviewedAtMs;
     private long fedAtMs = LONG_AGO;
     private long calmAtMs = LONG_AGO;
-    private long strainedAtMs = LONG_AGO;
+    private long overloadedAtMs = LONG_AGO;
 
     public synchronized void onAppended(int node, double tookMs) {
         Follower follower = followers.computeIfAbsent(node, _ -> new Follower());
@@ -147,8 +147,8 @@ public final class FollowerPace {
     }
 
     /** A worker here is refusing reports. If that is for its links, the follower that it waits for only looks the slower. */
-    public synchronized void onWorkerStrained() {
-        strainedAtMs = reviewedAtMs;
+    public synchronized void onWorkerOverloaded() {
+        overloadedAtMs = reviewedAtMs;
     }
 
     /** The nodes whose round trips it needs. */
@@ -184,7 +184,7 @@ public final class FollowerPace {
                 timed.forEach(follower -> judge(follower, usual.excessMs(), nowMs));
             } else {
                 timed.forEach(follower -> follower.promptAtMs = nowMs);
-                strainedAtMs = nowMs - calmAtMs > SLOW_AFTER_MS ? nowMs : strainedAtMs;
+                overloadedAtMs = nowMs - calmAtMs > SLOW_AFTER_MS ? nowMs : overloadedAtMs;
             }
         } else {
             calmAtMs = nowMs;
@@ -199,7 +199,7 @@ public final class FollowerPace {
                     && (isFed || (follower.starved && nowMs - fedAtMs < RECOVERED_AFTER_MS));
             if (follower.slow || follower.starved) {
                 slow.add(node);
-            } else if (isJudged || wasStrained(nowMs)) {
+            } else if (isJudged || wasOverloaded(nowMs)) {
                 prompt.add(node);
             }
         });
@@ -207,14 +207,14 @@ public final class FollowerPace {
     }
 
     /** Links that are all too narrow each drain now and then, and moving work would only add to their load. */
-    private boolean wasStrained(long nowMs) {
-        return nowMs - strainedAtMs < RECOVERED_AFTER_MS;
+    private boolean wasOverloaded(long nowMs) {
+        return nowMs - overloadedAtMs < RECOVERED_AFTER_MS;
     }
 
     private void judge(Follower follower, double usualMs, long nowMs) {
         // TCP may need a second round trip for a large append.
         double mostMs = follower.bestMs() + Math.max(SLOWER_BY_FACTOR * usualMs, usualMs + SLOWER_BY_MS);
-        boolean couldTakeWork = busiest < BUSY_FRACTION && !wasStrained(nowMs);
+        boolean couldTakeWork = busiest < BUSY_FRACTION && !wasOverloaded(nowMs);
         boolean lags = follower.excessMs() > mostMs && (follower.slow || couldTakeWork);
         if (!couldTakeWork || nowMs - follower.judgedAtMs > FORGET_AFTER_MS) {
             follower.promptAtMs = nowMs;

@@ -4,7 +4,7 @@ import harborwatch.control.LocalReplicas;
 import harborwatch.control.plan.Capacity;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.topology.Topology;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Replica;
@@ -231,7 +231,7 @@ public final class Hosting {
                     0,
                     0,
                     0,
-                    StrainedAreas.NONE,
+                    OverloadedAreas.NONE,
                     false,
                     true,
                     List.of(),
@@ -251,7 +251,7 @@ public final class Hosting {
                 (int) cells,
                 Math.round(load.observationsPerSecond()),
                 load.lagMs(),
-                load.strained(),
+                load.overloaded(),
                 false,
                 true,
                 List.of(),

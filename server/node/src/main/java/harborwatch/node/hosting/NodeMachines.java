@@ -140,8 +140,8 @@ public final class NodeMachines implements Hosting.Machines {
         }
 
         @Override
-        public void onVouch() {
-            inOrder.forEach(CommitListener::onVouch);
+        public void onUnsafeRecovery() {
+            inOrder.forEach(CommitListener::onUnsafeRecovery);
         }
 
         @Override

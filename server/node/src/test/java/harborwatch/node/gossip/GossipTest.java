@@ -128,7 +128,7 @@ final class GossipTest {
     }
 
     @Test
-    void nobodyIsSlowWhereAllAreStrained() {
+    void nobodyIsSlowWhereAllAreOverloaded() {
         NODES.forEach(this::start);
         replicate(20, 40, 40, 400);
         assertThat(NODES).noneMatch(node -> node(node).isSlow());
@@ -148,7 +148,7 @@ final class GossipTest {
     void norDoNodesThatHaveLatelyRefusedReports() {
         NODES.forEach(this::start);
         for (int round = 0; round < 4; round++) {
-            NODES.forEach(node -> node(node).pace().onWorkerStrained());
+            NODES.forEach(node -> node(node).pace().onWorkerOverloaded());
             replicate(5, 2, 2, 300);
             assertThat(node(3).isSlow()).isFalse();
         }

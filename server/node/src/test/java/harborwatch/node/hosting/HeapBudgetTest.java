@@ -6,7 +6,7 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Observations;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.pipeline.Tracker;
@@ -75,7 +75,7 @@ class HeapBudgetTest {
                         0,
                         0,
                         0,
-                        StrainedAreas.NONE,
+                        OverloadedAreas.NONE,
                         false,
                         true,
                         List.of(),

@@ -98,9 +98,9 @@ final class BinaryView implements ViewFormat {
     }
 
     @Override
-    public void overload(List<StrainedArea> areas) {
+    public void overload(List<OverloadedArea> areas) {
         out.putByte(OVERLOAD).putVarint(areas.size());
-        for (StrainedArea area : areas) {
+        for (OverloadedArea area : areas) {
             out.putByte(area.isClosed() ? 2 : 1);
             Arrays.stream(Cells.cornersE7(area.cell())).forEach(out::putInt);
         }

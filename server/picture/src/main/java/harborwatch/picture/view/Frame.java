@@ -1,7 +1,7 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
-import harborwatch.picture.view.ViewFormat.StrainedArea;
+import harborwatch.picture.view.ViewFormat.OverloadedArea;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -18,15 +18,15 @@ final class Frame {
     /** By the wall clock. */
     final long now;
 
-    private final Map<StrainedArea, Bbox> strained;
+    private final Map<OverloadedArea, Bbox> overloaded;
     private final ViewFormat binary;
     private final ViewFormat json;
     private final Map<Form, Function<Tile, Section>> sections = new HashMap<>();
     private final SlotSet slots = new SlotSet();
     private int[] scratch = IntArrays.EMPTY_ARRAY;
 
-    Frame(TileTable table, Map<StrainedArea, Bbox> strained, long now) {
-        this.strained = strained;
+    Frame(TileTable table, Map<OverloadedArea, Bbox> overloaded, long now) {
+        this.overloaded = overloaded;
         this.now = now;
         binary = new BinaryView(table);
         json = new JsonView(table);
@@ -46,10 +46,10 @@ final class Frame {
         return scratch;
     }
 
-    List<StrainedArea> strainedAreas(Bbox box) {
-        return strained.isEmpty()
+    List<OverloadedArea> overloadedAreas(Bbox box) {
+        return overloaded.isEmpty()
                 ? List.of()
-                : strained.entrySet().stream()
+                : overloaded.entrySet().stream()
                         .filter(area -> box.intersects(area.getValue()))
                         .map(Map.Entry::getKey)
                         .toList();

@@ -24,7 +24,7 @@ final class JsonView implements ViewFormat {
 
     private final TileTable table;
     private final JsonBytes out = new JsonBytes();
-    private @Nullable List<StrainedArea> strained;
+    private @Nullable List<OverloadedArea> overloaded;
 
     JsonView(TileTable table) {
         this.table = table;
@@ -54,8 +54,8 @@ final class JsonView implements ViewFormat {
     }
 
     @Override
-    public void overload(List<StrainedArea> areas) {
-        strained = areas;
+    public void overload(List<OverloadedArea> areas) {
+        overloaded = areas;
     }
 
     @Override
@@ -83,14 +83,14 @@ final class JsonView implements ViewFormat {
                 out.putNumber(stale.get(i).shard()).put(i + 1 < stale.size() ? ',' : ']');
             }
         }
-        if (strained != null) {
-            writeOverload(strained);
-            strained = null;
+        if (overloaded != null) {
+            writeOverload(overloaded);
+            overloaded = null;
         }
         pieces.add(out.put(END).take());
     }
 
-    private void writeOverload(List<StrainedArea> areas) {
+    private void writeOverload(List<OverloadedArea> areas) {
         out.put(OVERLOAD);
         for (int i = 0; i < areas.size(); i++) {
             (i == 0 ? out : out.put(',')).put(areas.get(i).isClosed() ? CLOSED : THINNED);

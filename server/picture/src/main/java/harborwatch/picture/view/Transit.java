@@ -73,7 +73,7 @@ final class Transit {
         for (Transfer transfer : commit.ledgerWithoutIds().transfers()) {
             if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks cargo) {
                 transfers.add(new InTransit(
-                        transfer.toShard(), transfer.number(), cargo.parcel().tracks()));
+                        transfer.toShard(), transfer.number(), cargo.handoff().tracks()));
             }
         }
         return transfers;

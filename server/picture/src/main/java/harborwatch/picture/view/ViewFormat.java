@@ -19,7 +19,7 @@ interface ViewFormat {
     record StaleArea(int shard, long cell) {}
 
     /** An S2 cell that overload has closed, or else thinned. */
-    record StrainedArea(long cell, boolean isClosed) {}
+    record OverloadedArea(long cell, boolean isClosed) {}
 
     /** What a frame says besides its tracks. */
     record Header(State state, long logTime, long now, List<StaleShard> staleShards, List<StaleArea> staleAreas) {}
@@ -35,7 +35,7 @@ interface ViewFormat {
     void gone(long id, @Nullable Tombstone tombstone);
 
     /** Replaces the client's list of these areas. It comes last in a frame. */
-    void overload(List<StrainedArea> areas);
+    void overload(List<OverloadedArea> areas);
 
     /** Adds what was spelled before. */
     void copy(byte[] spelled, int from, int to);

@@ -4,9 +4,9 @@ import com.google.common.collect.Lists;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.Header;
+import harborwatch.picture.view.ViewFormat.OverloadedArea;
 import harborwatch.picture.view.ViewFormat.StaleShard;
 import harborwatch.picture.view.ViewFormat.State;
-import harborwatch.picture.view.ViewFormat.StrainedArea;
 import harborwatch.stream.cluster.ClusterTime;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -55,7 +55,7 @@ final class Viewer {
     private long sentAtMs = Long.MIN_VALUE / 2;
     private boolean hasWithheld;
     private int scopeEdition;
-    private List<StrainedArea> toldStrained = List.of();
+    private List<OverloadedArea> toldOverloaded = List.of();
 
     Viewer(
             ViewQuery query,
@@ -133,10 +133,10 @@ final class Viewer {
         List<Integer> stale = state == State.WAITING ? List.of() : scope.staleShards();
         List<StaleShard> staleShards = Lists.transform(stale, shard -> new StaleShard(shard, mirror.logTime(shard)));
         if (query.tellsOverload() && state != State.WAITING) {
-            List<StrainedArea> areas = frame.strainedAreas(query.box());
-            if (!areas.equals(toldStrained)) {
+            List<OverloadedArea> areas = frame.overloadedAreas(query.box());
+            if (!areas.equals(toldOverloaded)) {
                 format.overload(areas);
-                toldStrained = areas;
+                toldOverloaded = areas;
             }
         }
         format.enclose(pieces, new Header(state, logTime, frame.now, staleShards, staleAreas.of(stale, query.box())));

@@ -2,13 +2,13 @@ package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Cells;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.model.Thinning;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
-import harborwatch.picture.view.ViewFormat.StrainedArea;
+import harborwatch.picture.view.ViewFormat.OverloadedArea;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's copy of the picture, and all the views and reads that it serves. */
 public final class Views {
-    private static final long STRAINED_EVERY_MS = 1_000;
+    private static final long OVERLOADED_EVERY_MS = 1_000;
     /** A crowd of new views starts in turns of this much work, the smallest first, with frames for the others between them. */
     private static final long STARTING_MS = 100;
     /** Boxes of a like size go by their place, so that those of one turn share their sections. */
@@ -36,8 +36,8 @@ public final class Views {
     private final List<Viewer> starting = new ArrayList<>();
     private final List<Viewer> started = new ArrayList<>();
     private final FramePace pace = new FramePace();
-    private final Map<StrainedArea, Bbox> strained = new LinkedHashMap<>();
-    private long strainedAtMs;
+    private final Map<OverloadedArea, Bbox> overloaded = new LinkedHashMap<>();
+    private long overloadedAtMs;
 
     public Views(Feeds feeds) {
         this.feeds = feeds;
@@ -147,19 +147,19 @@ public final class Views {
     private Frame cut() {
         PictureContext context = feeds.loop().context();
         long now = context.wallTimeMs().getAsLong();
-        if (Math.abs(now - strainedAtMs) >= STRAINED_EVERY_MS) {
-            strainedAtMs = now;
-            strained.clear();
+        if (Math.abs(now - overloadedAtMs) >= OVERLOADED_EVERY_MS) {
+            overloadedAtMs = now;
+            overloaded.clear();
             for (int shard = 0; shard < context.directory().shardCount(); shard++) {
-                StrainedAreas areas = context.directory().strainedAreas(shard);
-                areas.thinned().forEach(area -> noteStrained(area, false));
-                areas.closed().forEach(area -> noteStrained(area, true));
+                OverloadedAreas areas = context.directory().overloadedAreas(shard);
+                areas.thinned().forEach(area -> noteOverloaded(area, false));
+                areas.closed().forEach(area -> noteOverloaded(area, true));
             }
         }
-        return new Frame(table, strained, now);
+        return new Frame(table, overloaded, now);
     }
 
-    private void noteStrained(int area, boolean isClosed) {
-        strained.put(new StrainedArea(Thinning.cellOf(area), isClosed), Cells.boundsOf(Thinning.cellOf(area)));
+    private void noteOverloaded(int area, boolean isClosed) {
+        overloaded.put(new OverloadedArea(Thinning.cellOf(area), isClosed), Cells.boundsOf(Thinning.cellOf(area)));
     }
 }

@@ -6,11 +6,11 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.Alert;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -84,8 +84,8 @@ record Casualties(History history) implements DistressHolds.Trails {
             ObservationPage.forEach(query, read, found -> {
                 Observations rows = found.rows();
                 IntStream.range(0, rows.size())
-                        .filter(row ->
-                                Aside.isLate(rows, row) && Aside.measuredMs(rows, row) >= DistressHolds.startOf(alert))
+                        .filter(row -> UntrackedReport.isLate(rows, row)
+                                && UntrackedReport.measuredMs(rows, row) >= DistressHolds.startOf(alert))
                         .forEach(row -> places.add(boxAt(rows.latE7[row], rows.lonE7[row])));
             });
         }

@@ -5,7 +5,7 @@ import com.google.common.collect.Streams;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.services.Json;
-import harborwatch.services.audit.Deed;
+import harborwatch.services.audit.AuditEvent;
 import harborwatch.services.notes.Note;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -30,7 +30,7 @@ public final class Actions {
     private static final Pattern ON_ALERTS = Pattern.compile("POST /v1/alerts(?:/(\\p{XDigit}+))?/?(?:\\?.*)?");
     private static final Pattern NOTE = Pattern.compile("POST /v1/tracks/(\\p{XDigit}{1,16})/notes\\b.*");
 
-    /** A deed is dated before it is done. */
+    /** An audit event is dated before it is done. */
     private static final long DONE_WITHIN_MS = 5_000;
 
     /** The last three are as in the request. */
@@ -66,14 +66,14 @@ public final class Actions {
     }
 
     /** In order of time. {@code notes} are those that the cluster still has of the period. */
-    public List<Action> among(List<Deed> deeds, List<Note> notes) {
+    public List<Action> among(List<AuditEvent> auditEvents, List<Note> notes) {
         List<Note> kept = notes.stream()
                 .filter(note -> isAmong(tracks, note.track())
                         || (note.identity() != null && identities.contains(note.identity())))
                 .toList();
         Set<String> keptIds = kept.stream().map(Note::note).collect(Collectors.toSet());
-        Stream<Action> logged = deeds.stream()
-                .filter(deed -> Objects.equals(deed.status(), 200))
+        Stream<Action> logged = auditEvents.stream()
+                .filter(auditEvent -> Objects.equals(auditEvent.status(), 200))
                 .flatMap(this::in)
                 .filter(done -> done.track == null
                         || done.text == null
@@ -90,44 +90,44 @@ public final class Actions {
                 .toList();
     }
 
-    boolean concerns(Deed deed) {
-        return (Objects.equals(deed.status(), 200) || isInDoubt(deed))
-                && in(deed).findAny().isPresent();
+    boolean concerns(AuditEvent auditEvent) {
+        return (Objects.equals(auditEvent.status(), 200) || isInDoubt(auditEvent))
+                && in(auditEvent).findAny().isPresent();
     }
 
     /** It may have been done. A status is saved after the answer, so a kill can lose it. */
-    static boolean isInDoubt(Deed deed) {
-        return deed.status() == null || deed.status() >= 500;
+    static boolean isInDoubt(AuditEvent auditEvent) {
+        return auditEvent.status() == null || auditEvent.status() >= 500;
     }
 
-    static OptionalLong notedTrack(Deed deed) {
-        Matcher note = NOTE.matcher(deed.request());
+    static OptionalLong notedTrack(AuditEvent auditEvent) {
+        Matcher note = NOTE.matcher(auditEvent.request());
         return note.matches() ? OptionalLong.of(TrackRows.parseId(note.group(1))) : OptionalLong.empty();
     }
 
-    static boolean noteLasts(Deed deed, long until) {
-        return deed.time() + 1_000L * bodyOf(deed).path("for_s").intValue(Note.USUAL_S) >= until;
+    static boolean noteLasts(AuditEvent auditEvent, long until) {
+        return auditEvent.time() + 1_000L * bodyOf(auditEvent).path("for_s").intValue(Note.USUAL_S) >= until;
     }
 
-    private Stream<Action> in(Deed deed) {
-        JsonNode body = bodyOf(deed);
+    private Stream<Action> in(AuditEvent auditEvent) {
+        JsonNode body = bodyOf(auditEvent);
         Function<String, @Nullable String> field = name -> body.path(name).stringValue(null);
         String action = body.path("action").stringValue("");
-        Matcher note = NOTE.matcher(deed.request());
-        Matcher onAlerts = ON_ALERTS.matcher(deed.request());
+        Matcher note = NOTE.matcher(auditEvent.request());
+        Matcher onAlerts = ON_ALERTS.matcher(auditEvent.request());
         if (note.matches() && isAmong(tracks, note.group(1))) {
             return Stream.of(Action.noteOnTrack(
-                    deed.time(),
-                    deed.name(),
+                    auditEvent.time(),
+                    auditEvent.name(),
                     note.group(1),
                     body.path("text").stringValue("").strip()));
         }
         String into = action.equals("merge") ? field.apply("into") : null;
-        if (deed.request().startsWith("POST /v1/corrections")
+        if (auditEvent.request().startsWith("POST /v1/corrections")
                 && (isAmong(tracks, field.apply("track")) || isAmong(tracks, into))) {
             return Stream.of(new Action(
-                    deed.time(),
-                    deed.name(),
+                    auditEvent.time(),
+                    auditEvent.name(),
                     action,
                     null,
                     field.apply("track"),
@@ -143,10 +143,10 @@ public final class Actions {
         // A request for many alerts succeeds though it is refused for some.
         boolean isForOne = onAlerts.group(1) != null;
         return (isForOne ? Stream.of(onAlerts.group(1)) : body.path("versions").propertyNames().stream())
-                .filter(id -> isAmong(byId.keySet(), id) && (shelves || isForgotten(deed, id)))
+                .filter(id -> isAmong(byId.keySet(), id) && (shelves || isForgotten(auditEvent, id)))
                 .map(id -> new Action(
-                        deed.time(),
-                        deed.name(),
+                        auditEvent.time(),
+                        auditEvent.name(),
                         isForOne ? action : "ask_to_" + action,
                         id,
                         null,
@@ -157,7 +157,7 @@ public final class Actions {
     }
 
     /** An alert that sounds again forgets its acknowledgement, and keeps the first one after that. */
-    private boolean isForgotten(Deed acknowledgement, String alert) {
+    private boolean isForgotten(AuditEvent acknowledgement, String alert) {
         PublishedAlert.Entry kept = byId.get(TrackRows.parseId(alert)).acknowledged();
         return kept == null
                 || kept.time() - acknowledgement.time()
@@ -178,9 +178,9 @@ public final class Actions {
     }
 
     /** The log has only the start of a long one. */
-    private static JsonNode bodyOf(Deed deed) {
+    private static JsonNode bodyOf(AuditEvent auditEvent) {
         try {
-            return Json.MAPPER.readTree(Strings.nullToEmpty(deed.body()));
+            return Json.MAPPER.readTree(Strings.nullToEmpty(auditEvent.body()));
         } catch (JacksonException _) {
             return Json.MAPPER.missingNode();
         }

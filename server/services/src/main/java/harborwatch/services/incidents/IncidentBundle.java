@@ -13,13 +13,13 @@ import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.Cause;
@@ -27,7 +27,7 @@ import harborwatch.model.alert.Place;
 import harborwatch.model.alert.PublishedAlert;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
-import harborwatch.services.audit.Deed;
+import harborwatch.services.audit.AuditEvent;
 import harborwatch.services.holds.Holds;
 import harborwatch.services.names.NameDirectory;
 import harborwatch.services.notes.Note;
@@ -85,14 +85,17 @@ public final class IncidentBundle {
         }
 
         /** Only a cluster has any. */
-        default Entered entered(Period span, Predicate<Deed> isWanted) {
+        default Entered entered(Period span, Predicate<AuditEvent> isWanted) {
             return new Entered(List.of(), List.of(span), List.of(), _ -> Optional.empty());
         }
     }
 
-    /** What people have entered: the wanted deeds of a span, its parts that may lack some, all notes on tracks, and zones' names by id. */
+    /** What people have entered: the wanted audit events of a span, its parts that may lack some, all notes on tracks, and zones' names by id. */
     public record Entered(
-            List<Deed> deeds, List<Period> gaps, List<Note> notes, Function<String, Optional<String>> zoneNames) {}
+            List<AuditEvent> auditEvents,
+            List<Period> gaps,
+            List<Note> notes,
+            Function<String, Optional<String>> zoneNames) {}
 
     public record Alerts(List<Alert> found, List<Period> gaps) {}
 
@@ -182,26 +185,27 @@ public final class IncidentBundle {
         long shelvedFrom = span.from() - 1_000L * AlertCommand.LONGEST_SHELVING_S;
         Entered entered = source.entered(
                 new Period(Math.max(0, span.from() - 1_000L * Note.USUAL_S), span.to()),
-                deed -> Actions.notedTrack(deed).isPresent()
-                        ? Actions.noteLasts(deed, span.from())
-                        : deed.time() >= shelvedFrom && wanted.concerns(deed));
+                auditEvent -> Actions.notedTrack(auditEvent).isPresent()
+                        ? Actions.noteLasts(auditEvent, span.from())
+                        : auditEvent.time() >= shelvedFrom && wanted.concerns(auditEvent));
         LongSet noted = new LongOpenHashSet(tracks);
-        entered.deeds.stream()
-                .flatMapToLong(deed -> Actions.notedTrack(deed).stream())
+        entered.auditEvents.stream()
+                .flatMapToLong(auditEvent -> Actions.notedTrack(auditEvent).stream())
                 .distinct()
                 .filter(track -> !tracks.contains(track) && source.mayHaveBorne(track, identities))
                 .forEach(noted::add);
         var all = new Actions(alerts, noted, identities);
         actions = all.among(
-                entered.deeds,
+                entered.auditEvents,
                 entered.notes.stream()
                         .filter(note -> span.overlaps(new Period(note.time(), note.until())))
                         .toList());
         actionGaps = within(Stream.concat(
                         entered.gaps.stream(),
-                        entered.deeds.stream()
-                                .filter(deed -> Actions.isInDoubt(deed) && all.concerns(deed))
-                                .map(deed -> new Period(deed.time(), Math.max(deed.time(), span.from()))))
+                        entered.auditEvents.stream()
+                                .filter(auditEvent -> Actions.isInDoubt(auditEvent) && all.concerns(auditEvent))
+                                .map(auditEvent ->
+                                        new Period(auditEvent.time(), Math.max(auditEvent.time(), span.from()))))
                 .toList());
         alerts.stream()
                 .flatMap(alert -> Stream.ofNullable(alert.zone()))
@@ -298,7 +302,7 @@ public final class IncidentBundle {
 
     private TrackedObservations measuredInTime(TrackedObservations later) {
         return later.pick(IntStream.range(0, later.size())
-                .filter(row -> extent.period().contains(Aside.measuredMs(later.rows(), row)))
+                .filter(row -> extent.period().contains(UntrackedReport.measuredMs(later.rows(), row)))
                 .toArray());
     }
 

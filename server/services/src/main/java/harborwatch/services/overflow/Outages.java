@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** When shards may have lost what they had saved. Alerts and deeds were on the same disks, and their readers ask no shard's history. */
+/** When shards may have lost what they had saved. Alerts and audit events were on the same disks, and their readers ask no shard's history. */
 public record Outages(Registry registry) {
     public static final long REVIEW_EVERY_MS = 1_000;
     static final String TABLE = "outages";

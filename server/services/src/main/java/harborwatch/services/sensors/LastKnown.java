@@ -5,10 +5,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.services.Json;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -43,7 +43,7 @@ public record LastKnown(Registry registry, InstantSource clock) {
             @Nullable Float courseDeg) {
         static Position of(Observations rows, int row) {
             return new Position(
-                    Aside.measuredMs(rows, row),
+                    UntrackedReport.measuredMs(rows, row),
                     rows.latE7[row],
                     rows.lonE7[row],
                     Float.isNaN(rows.speedMps[row]) ? null : rows.speedMps[row],

@@ -1,10 +1,10 @@
 package harborwatch.services.sensors;
 
-import harborwatch.model.Aside;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -41,7 +41,7 @@ public final class SensorLedger {
 
     /** Counts the rows {@code [from, to)}, all of one sensor. */
     public void hear(Observations batch, int from, int to) {
-        boolean areBearings = Aside.isBearing(batch, from);
+        boolean areBearings = UntrackedReport.isBearing(batch, from);
         // 0.12.0 would call a direction finder dead after each call.
         if (areBearings && level.getAsInt() < Levels.THIRD) {
             return;

@@ -8,7 +8,6 @@ import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.ObservationPage;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
@@ -17,6 +16,7 @@ import harborwatch.model.Levels;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
@@ -233,7 +233,7 @@ class HoldsTest {
         call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 5);
         call.otherPlaces.add(Bbox.ofDegrees(23, 39.3, 23, 39.3));
         var saved = new TrackedObservations();
-        Aside.setLate(
+        UntrackedReport.setLate(
                 saved.rows(),
                 saved.rows().add("satellite", 1, RAISED - HOUR, Degrees.toE7(38.7), Degrees.toE7(23)),
                 RAISED);

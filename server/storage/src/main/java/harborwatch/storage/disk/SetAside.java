@@ -124,7 +124,7 @@ final class SetAside {
     synchronized void enter(long term) throws IOException {
         if (hasMissedAnEra(term)) {
             // Torn tails are usual after a power cut. Anything else may be of a stretch that the other disks have lost.
-            if (Eras.hasVouchBetween(era, Eras.of(term)) || !holdsOnlyTornTails()) {
+            if (Eras.hasUnsafeRecoveryBetween(era, Eras.of(term)) || !holdsOnlyTornTails()) {
                 abandon();
             }
             note(ageNote, Eras.ageOf(term));

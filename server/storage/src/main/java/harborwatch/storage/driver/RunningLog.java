@@ -222,9 +222,9 @@ public final class RunningLog implements Closeable {
     }
 
     /** False if the vote gate was open. */
-    public boolean vouch() {
+    public boolean recoverUnsafely() {
         var waited = new CompletableFuture<Boolean>();
-        step(core -> waited.complete(core.vouch()));
+        step(core -> waited.complete(core.recoverUnsafely()));
         return waited.getNow(false);
     }
 

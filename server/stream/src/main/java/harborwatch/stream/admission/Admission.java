@@ -1,10 +1,10 @@
 package harborwatch.stream.admission;
 
-import harborwatch.model.Aside;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.IdSet.Group;
@@ -116,7 +116,7 @@ public final class Admission {
         if (time < logTime - Verdict.REPEAT_WINDOW_MS) {
             return Verdict.LATE;
         }
-        boolean isLate = Aside.isLate(batch, row);
+        boolean isLate = UntrackedReport.isLate(batch, row);
         if (isLate && lateIds.has(batch, row)) {
             return Verdict.SAVED;
         }

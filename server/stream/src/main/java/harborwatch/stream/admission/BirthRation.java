@@ -1,7 +1,7 @@
 package harborwatch.stream.admission;
 
 /**
- * How many tracks a strained worker may start. A birth is cheap in its own step and dear in the next seconds, so by the time that
+ * How many tracks an overloaded worker may start. A birth is cheap in its own step and dear in the next seconds, so by the time that
  * steps get long, too many have been let in. They are therefore let in at a rate, which begins at a third of the worker's time. It grows
  * while steps stay short, and shrinks while they do not, since a flood also takes CPU from the worker.
  */

@@ -22,13 +22,13 @@ import java.util.stream.Stream;
 
 /**
  * The rows that wait for a worker, in a queue for each sender, served in turn. While more comes than can be published in time,
- * the worker is <em>strained</em>, and follows {@link Triage}'s plan. A row that is refused keeps its place, since only a
+ * the worker is <em>overloaded</em>, and follows {@link Triage}'s plan. A row that is refused keeps its place, since only a
  * step can tell whether it is a repeat.
  */
 public final class Intake {
     private static final double STEP_MS = 40;
-    /** Each record has a fixed cost, and a strained worker's rows wait anyway. */
-    private static final double STRAINED_STEP_MS = 100;
+    /** Each record has a fixed cost, and an overloaded worker's rows wait anyway. */
+    private static final double OVERLOADED_STEP_MS = 100;
 
     private static final double CATCHING_UP_STEP_MS = 200;
 
@@ -45,7 +45,8 @@ public final class Intake {
     private static final long FAMILIAR_FOR_MS = 900;
     /** Reading so many takes a twentieth of the worker's time. */
     private static final int FAMILIAR_TRACKS_A_MS = 100;
-    // Strain begins with this much live work in a queue that is not draining. A cold worker is cured by doing the work,
+    // Overload begins with this much live work in a queue that is not draining. A cold worker is cured by doing the
+    // work,
     // so its pace foretells nothing, and only its real wait counts, and how fast that grows.
     private static final long BURST_MS = 1_200;
     private static final long COLD_WAIT_MS = 2_200;
@@ -62,7 +63,7 @@ public final class Intake {
     private static final long FLOOD_OVER_AFTER_MS = 500;
     // The longest delays over the whole path. A burst that ends by itself may use most of the 3 s that are promised.
     private static final long LONGEST_MS = Overdue.AFTER_MS;
-    private static final long LONGEST_STRAINED_MS = 1_200;
+    private static final long LONGEST_OVERLOADED_MS = 1_200;
     /** A row whose cell has moved, or whose track is a neighbour's, waits in the links' queues twice more. */
     private static final long LONGEST_ON_FULL_LINKS_MS = 1_700;
     /** A growing wait is judged by what it will be so much later. Stale rows give up by that, so a flush costs no live report. */
@@ -107,7 +108,7 @@ public final class Intake {
     private final Transit transit = new Transit();
     private final Demand demand;
     private final NewCoast newCoast;
-    private final Respite respite = new Respite();
+    private final GracePeriod gracePeriod = new GracePeriod();
     private final Overdue overdue;
     private final Supplier<TrackRows> committedTracks;
     private Familiar familiar = Familiar.NOTHING;
@@ -115,14 +116,14 @@ public final class Intake {
     private long familiarUntilMs;
     private long plannedAtMs;
     private boolean areDisksFull;
-    private boolean isStrained;
-    private long strainedAtMs;
-    /** Whether any queue will end by itself, so that it begins no strain, and loses only the rows that are overdue. */
+    private boolean isOverloaded;
+    private long overloadedAtMs;
+    /** Whether any queue will end by itself, so that it begins no overload, and loses only the rows that are overdue. */
     private boolean isCatchingUp;
-    /** As the strain began. With none, there is nothing that births could take time from, and they are not rationed. */
+    /** As the overload began. With none, there is nothing that births could take time from, and they are not rationed. */
     private boolean hasKnownWater;
 
-    /** The queue that strain began with is given time to drain. */
+    /** The queue that overload began with is given time to drain. */
     private long firstLongestMs;
 
     private long refusedAtMs = Long.MIN_VALUE / 2;
@@ -143,7 +144,7 @@ public final class Intake {
     private int takenRows;
     private int allowedRows = Integer.MAX_VALUE;
     private long allowedMs = Long.MAX_VALUE;
-    /** A refusal would leave such a row in doubt, so a strain does not shorten its wait. */
+    /** A refusal would leave such a row in doubt, so an overload does not shorten its wait. */
     private long resentWaitMs;
 
     private long deliveryMs;
@@ -169,19 +170,19 @@ public final class Intake {
     private double bestCapacity;
     private double sharedCapacity;
 
-    /** The successor of a worker that {@code wasStrained} starts so, and does not wait for a long queue to tell it. */
-    public Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasStrained, Overdue overdue) {
+    /** The successor of a worker that {@code wasOverloaded} starts so, and does not wait for a long queue to tell it. */
+    public Intake(long nowMs, Supplier<TrackRows> committedTracks, boolean wasOverloaded, Overdue overdue) {
         this.overdue = overdue;
         this.committedTracks = committedTracks;
         demand = new Demand(nowMs);
         newCoast = new NewCoast(committedTracks.get().size() == 0);
         plannedAtMs = nowMs;
         steppedAtMs = nowMs;
-        if (wasStrained) {
-            beginStrain(0, nowMs);
+        if (wasOverloaded) {
+            beginOverload(0, nowMs);
             warmAtMs = nowMs;
         } else if (!newCoast.isBeingFound(nowMs)) {
-            respite.begin(nowMs);
+            gracePeriod.begin(nowMs);
         }
     }
 
@@ -226,11 +227,11 @@ public final class Intake {
 
     /** Many of the rows that wait are now another's, and cost nothing more. */
     public void onCellsReleased(long nowMs) {
-        respite.begin(nowMs);
+        gracePeriod.begin(nowMs);
     }
 
-    public boolean isStrained() {
-        return isStrained;
+    public boolean isOverloaded() {
+        return isOverloaded;
     }
 
     /**
@@ -245,7 +246,7 @@ public final class Intake {
 
     /** Whether the tracker may be getting only parts of its sensors' scans. */
     public boolean losesScans(long nowMs) {
-        return isStrained || (newCoast.isBeingFound(nowMs) && nowMs - refusedAtMs <= CALM_MS);
+        return isOverloaded || (newCoast.isBeingFound(nowMs) && nowMs - refusedAtMs <= CALM_MS);
     }
 
     /** The rows that this step may save. */
@@ -263,7 +264,7 @@ public final class Intake {
         allowedMs = areLinksFull ? LONGEST_ON_FULL_LINKS_MS : Long.MAX_VALUE;
     }
 
-    /** A row now takes so long from its step to a screen. In a strain, that comes off every sender's wait. */
+    /** A row now takes so long from its step to a screen. In an overload, that comes off every sender's wait. */
     public void expectDeliveryIn(long ms) {
         deliveryMs = ms;
     }
@@ -279,7 +280,7 @@ public final class Intake {
     public List<Slice> takeStep(boolean hasRoom, long aheadMs, long nowMs) {
         long pathMs = Math.min(aheadMs, LONGEST_GAP_MS);
         if (nowMs - steppedAtMs > LONGEST_GAP_MS && longestWaitMs(nowMs) > LONGEST_GAP_MS) {
-            respite.onPauseOver(nowMs);
+            gracePeriod.onPauseOver(nowMs);
         }
         if (nowMs - plannedAtMs >= PLAN_EVERY_MS) {
             replan(aheadMs, nowMs);
@@ -288,10 +289,10 @@ public final class Intake {
         long sparedMs = plan.spared().isEmpty() ? 0 : LONGEST_GAP_MS;
         long ownStepMs = isFloodAt(nowMs) ? Math.round(lastStepMs) : slowStepMs / 2;
         // What piled up while the worker was away is no overload, unless it stays.
-        long longestMs = isStrained
+        long longestMs = isOverloaded
                 ? Math.max(
-                        LONGEST_STRAINED_MS - Math.min(ownStepMs, LONGEST_GAP_MS),
-                        firstLongestMs - (nowMs - strainedAtMs) / 4)
+                        LONGEST_OVERLOADED_MS - Math.min(ownStepMs, LONGEST_GAP_MS),
+                        firstLongestMs - (nowMs - overloadedAtMs) / 4)
                 : backloggedMs > SLOW_MS ? LONGEST_MS - sparedMs : Long.MAX_VALUE;
         var slices = new ArrayList<Slice>();
         stepSlices = slices;
@@ -299,8 +300,8 @@ public final class Intake {
         stepWork = 0;
         takenRows = 0;
         freshRows.beginStep(nowMs < warmAtMs, nowMs);
-        long timelyWaitMs = isStrained && deliveryMs > LONGEST_GAP_MS
-                ? Math.max(LONGEST_STRAINED_MS - LONGEST_GAP_MS, LONGEST_MS - deliveryMs)
+        long timelyWaitMs = isOverloaded && deliveryMs > LONGEST_GAP_MS
+                ? Math.max(LONGEST_OVERLOADED_MS - LONGEST_GAP_MS, LONGEST_MS - deliveryMs)
                 : Long.MAX_VALUE;
         long anyWaitMs = !hasRoom
                 ? -1
@@ -370,7 +371,7 @@ public final class Intake {
         // A slow log takes fewer records, so a step may be as long as half a commit.
         double wantedMs = Math.clamp(
                 (double) commitMs / 2,
-                isLong ? CATCHING_UP_STEP_MS : isStrained ? STRAINED_STEP_MS : STEP_MS,
+                isLong ? CATCHING_UP_STEP_MS : isOverloaded ? OVERLOADED_STEP_MS : STEP_MS,
                 LONGEST_GAP_MS / 2.0);
         if (!freshRows.onStepDone(tookMs, tracksBorn, nowMs)
                 && (stepWork >= stepRows || (stepWork > FEWEST_STEP_ROWS && tookMs > LONGEST_GAP_MS / 2.0))) {
@@ -407,7 +408,7 @@ public final class Intake {
         boolean isFlood = isFloodAt(nowMs);
         if (!isFlood && isFloodAt(nowMs - CALM_MS) && demand.forgetFloods(nowMs)) {
             // What it learnt of its own pace is the flood's too.
-            isStrained = false;
+            isOverloaded = false;
         }
         // One slow commit was a stall.
         boolean isDeliverySlow = Math.min(deliveryMs, plannedDeliveryMs) > FORESIGHT_MS;
@@ -428,18 +429,18 @@ public final class Intake {
         waitGrowth += (Math.clamp(growth, -1, 1) - waitGrowth) / 2;
         plannedWaitMs = waitMs;
         boolean isInHand = slowStepMs == 0 && (waitGrowth < 0 || waitMs + foreseenMs() <= COLD_WAIT_MS);
-        isCatchingUp = !isStrained
+        isCatchingUp = !isOverloaded
                 && (newCoast.explainsQueue(waitMs, committedTracks.get().size(), nowMs)
-                        || (!isFlood && !isDeliverySlow && respite.explainsQueue(isInHand, nowMs)));
+                        || (!isFlood && !isDeliverySlow && gracePeriod.explainsQueue(isInHand, nowMs)));
         boolean isStanding = backloggedMs > STANDING_AFTER_MS && waitGrowth > LEAST_GROWTH;
         boolean isExcused = nowMs < warmAtMs && waitMs + foreseenMs() <= (isStanding ? BURST_MS : COLD_WAIT_MS);
         boolean isStarved = slowStepMs > 0 && backloggedMs > 0 && waitMs + 2 * slowStepMs > SLOW_MS;
         // A flush ends by itself too, and its rows give way once they near their limit.
         boolean isFlush = liveRows < MOST_LIVE_IN_A_FLUSH * wantedRows && waitMs + foreseenMs() <= COLD_WAIT_MS;
         boolean fallsBehind = ((isGrowing && !isFlush) || isTooLate) && !isExcused;
-        boolean isOverloaded = !isCatchingUp && (fallsBehind || isStarved || slowMs > STANDING_AFTER_MS);
-        if (!isStrained && (isOverloaded || areDisksFull)) {
-            beginStrain(waitMs + aheadMs, nowMs);
+        boolean isShortOfTime = !isCatchingUp && (fallsBehind || isStarved || slowMs > STANDING_AFTER_MS);
+        if (!isOverloaded && (isShortOfTime || areDisksFull)) {
+            beginOverload(waitMs + aheadMs, nowMs);
         }
         firstLongestMs = isFlood ? 0 : firstLongestMs;
         double perSecond = 1_000 / (workedMs + 1);
@@ -452,13 +453,13 @@ public final class Intake {
         boolean areTurnsUnfair = backloggedMs > 0
                 && senders.size() > 1
                 && (BIRTH_ROWS * births > servedRows / 2 || !plan.spared().isEmpty());
-        if (isStrained || areTurnsUnfair) {
+        if (isOverloaded || areTurnsUnfair) {
             if (familiar.equals(Familiar.NOTHING) || nowMs >= familiarUntilMs) {
                 TrackRows tracks = committedTracks.get();
                 familiar = new Familiar(tracks);
                 familiarUntilMs = nowMs + Math.max(FAMILIAR_FOR_MS, tracks.size() / FAMILIAR_TRACKS_A_MS);
             }
-            if (isStrained && strainedAtMs >= plannedAtMs) {
+            if (isOverloaded && overloadedAtMs >= plannedAtMs) {
                 // One drone makes its area known within seconds, while the rest of a new coast is still to be found.
                 hasKnownWater = familiar.hasKnownWater() && !(newCoast.isBeingFound(nowMs) && nowMs < warmAtMs);
             }
@@ -471,18 +472,18 @@ public final class Intake {
                     sharedCapacity,
                     waitMs + Math.min(aheadMs, LONGEST_GAP_MS),
                     backloggedMs > PLAN_EVERY_MS,
-                    nowMs - strainedAtMs,
+                    nowMs - overloadedAtMs,
                     familiar);
             plan = areDisksFull
                     ? Triage.closeAll(load)
-                    : isStrained ? Triage.plan(load, plan) : Triage.order(load, plan);
+                    : isOverloaded ? Triage.plan(load, plan) : Triage.order(load, plan);
         } else {
             plan = Plan.OPEN;
             familiar = Familiar.NOTHING;
         }
-        if (isStrained) {
+        if (isOverloaded) {
             refusedAtMs = plan.thinning().isEmpty() && waitMs + aheadMs < CALM_MS ? refusedAtMs : nowMs;
-            isStrained = nowMs - refusedAtMs <= CALM_MS;
+            isOverloaded = nowMs - refusedAtMs <= CALM_MS;
         }
         demand.fade(nowMs);
         plannedAtMs = nowMs;
@@ -490,16 +491,16 @@ public final class Intake {
 
     /**
      * A flood's births and tracks lower what the worker serves, and must not shrink the others' shares. So these hold
-     * through a strain, unless those who are served first fall behind too, which shows that the worker itself is slower.
+     * through an overload, unless those who are served first fall behind too, which shows that the worker itself is slower.
      */
     private double keptOfShares(long nowMs) {
         double elapsedMs = (double) (nowMs - plannedAtMs);
-        if (!isStrained) {
+        if (!isOverloaded) {
             return StrictMath.exp(-elapsedMs / SHARES_MEMORY_MS);
         }
         boolean areSparedBehind = waiting()
                 .anyMatch(batch -> plan.spared().contains(batch.submit.sender())
-                        && nowMs - batch.arrivedAtMs > LONGEST_STRAINED_MS);
+                        && nowMs - batch.arrivedAtMs > LONGEST_OVERLOADED_MS);
         return areSparedBehind ? StrictMath.exp(-elapsedMs / CAPACITY_MEMORY_MS) : 1;
     }
 
@@ -516,10 +517,10 @@ public final class Intake {
         return Math.round(Math.max(0, waitGrowth) * FORESIGHT_MS);
     }
 
-    private void beginStrain(long delayMs, long nowMs) {
-        isStrained = true;
+    private void beginOverload(long delayMs, long nowMs) {
+        isOverloaded = true;
         hasKnownWater = false;
-        strainedAtMs = nowMs;
+        overloadedAtMs = nowMs;
         firstLongestMs = Math.min(delayMs + LONGEST_GAP_MS, LONGEST_MS);
         refusedAtMs = nowMs;
     }
@@ -547,8 +548,8 @@ public final class Intake {
         boolean takesAll = batch.submit.isResent()
                 ? leftMs >= 0
                 : thinning.isEmpty()
-                        && leftMs >= (isStrained ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
-        boolean isRationed = isStrained
+                        && leftMs >= (isOverloaded ? FORESIGHT_MS : Math.min(2 * foreseenMs(), FORESIGHT_MS));
+        boolean isRationed = isOverloaded
                 && hasKnownWater
                 && !batch.submit.isResent()
                 && !plan.spared().contains(batch.submit.sender());
@@ -590,7 +591,7 @@ public final class Intake {
 
     private int weightOf(long leaf) {
         int area = Thinning.areaOf(leaf);
-        return isStrained && (plan.finding().contains(area) || familiar.tracksIn(area) == 0) ? BIRTH_ROWS : 1;
+        return isOverloaded && (plan.finding().contains(area) || familiar.tracksIn(area) == 0) ? BIRTH_ROWS : 1;
     }
 
     private boolean isWanted(Batch batch, int row, Thinning thinning) {

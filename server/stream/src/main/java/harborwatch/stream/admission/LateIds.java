@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import harborwatch.alerts.Table;
-import harborwatch.model.Aside;
 import harborwatch.model.Observations;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
+import harborwatch.model.UntrackedReport;
 import java.time.Duration;
 import java.util.ArrayList;
 
@@ -58,6 +58,6 @@ public final class LateIds {
                 .putString(rows.sensor[row], UTF_8)
                 .hash()
                 .asLong();
-        return new TableRow.Key(Table.LATE_IDS, Aside.measuredMs(rows, row), id >>> 1);
+        return new TableRow.Key(Table.LATE_IDS, UntrackedReport.measuredMs(rows, row), id >>> 1);
     }
 }

@@ -1,6 +1,6 @@
 package harborwatch.stream.admission;
 
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.shard.ShardReport.Load;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -16,7 +16,7 @@ public final class LoadMeter {
     private long sampleEvery = 1;
     private double busyMs;
     private long lagMs;
-    private Load last = new Load(0, 0, 0, false, new long[0], StrainedAreas.NONE);
+    private Load last = new Load(0, 0, 0, false, new long[0], OverloadedAreas.NONE);
 
     public LoadMeter(long nowMs) {
         windowStartMs = nowMs;
@@ -43,7 +43,12 @@ public final class LoadMeter {
         if (elapsedMs >= WINDOW_MS) {
             float rate = offered * 1000f / elapsedMs;
             last = new Load(
-                    rate, (float) (busyMs / elapsedMs), (int) lagMs, false, samples.toLongArray(), StrainedAreas.NONE);
+                    rate,
+                    (float) (busyMs / elapsedMs),
+                    (int) lagMs,
+                    false,
+                    samples.toLongArray(),
+                    OverloadedAreas.NONE);
             samples.clear();
             windowStartMs = nowMs;
             offered = 0;
@@ -57,14 +62,14 @@ public final class LoadMeter {
         return last.busyFraction();
     }
 
-    public Load load(boolean movingCell, StrainedAreas strained) {
+    public Load load(boolean movingCell, OverloadedAreas overloaded) {
         return new Load(
                 last.observationsPerSecond(),
                 last.busyFraction(),
                 last.lagMs(),
                 movingCell,
                 last.sampledLeaves(),
-                strained);
+                overloaded);
     }
 
     private void dropEveryOtherSample() {

@@ -1,6 +1,6 @@
 package harborwatch.stream.admission;
 
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.model.Thinning;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
@@ -100,15 +100,15 @@ public final class Triage {
             double sharedCapacity,
             long delayMs,
             boolean isBacklogged,
-            long strainedForMs,
+            long overloadedForMs,
             Familiar familiar) {}
 
     /**
      * @param thinning for the {@code limited} senders. One that has not been measured yet is neither that nor {@code spared}
      * @param finding the open areas with many objects still to be found
      */
-    public record Plan(Thinning thinning, IntSet limited, IntSet spared, IntSet finding, StrainedAreas areas) {
-        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), IntSet.of(), StrainedAreas.NONE);
+    public record Plan(Thinning thinning, IntSet limited, IntSet spared, IntSet finding, OverloadedAreas areas) {
+        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), IntSet.of(), OverloadedAreas.NONE);
 
         public Thinning forSender(int sender) {
             return limited.contains(sender) ? thinning : Thinning.NONE;
@@ -149,7 +149,7 @@ public final class Triage {
                     flow -> halvings.mergeInt(flow.source(), before.halvings().get(flow.source()), Math::max));
             halvings.values().removeIf(count -> count == 0);
         }
-        var areas = new StrainedAreas(
+        var areas = new OverloadedAreas(
                 shown(open.stream()
                         .filter(flow -> halvings.containsKey(flow.source()) && flow.area() != Flow.ANYWHERE)
                         .map(Flow::area)
@@ -164,7 +164,7 @@ public final class Triage {
         load.flows().forEach(flow -> closed.add(flow.area()));
         closed.remove(Flow.ANYWHERE);
         var thinning = new Thinning(Thinning.NONE.halvings(), closed);
-        return new Plan(thinning, IntSet.of(), IntSet.of(), IntSet.of(), new StrainedAreas(List.of(), shown(closed)));
+        return new Plan(thinning, IntSet.of(), IntSet.of(), IntSet.of(), new OverloadedAreas(List.of(), shown(closed)));
     }
 
     /** For a worker that refuses nothing yet: one sender's births must not hold up the senders that need little. */
@@ -175,7 +175,7 @@ public final class Triage {
                 IntSet.of(),
                 spare(work, work, load.sharedCapacity(), last.spared()),
                 IntSet.of(),
-                StrainedAreas.NONE);
+                OverloadedAreas.NONE);
     }
 
     private static Int2DoubleOpenHashMap rowsBySender(Load load) {
@@ -258,7 +258,7 @@ public final class Triage {
                 // A bad spell passes sooner than a closed area stops costing.
                 fits = hasTime
                         || leastOpen + least.get(area) <= room * load.bestCapacity() / load.steadyCapacity()
-                        || load.strainedForMs() < LASTING_MS;
+                        || load.overloadedForMs() < LASTING_MS;
             }
             if (fits || area == inOrder.getFirst()) {
                 usualOpen += usual.get(area);

@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 
 /**
  * The level at which this node writes: the highest that it has seen in the controller's state or in a shard's log. It never falls,
- * even if a vouch rewinds those. Only codecs and feature switches may ask for it. Thread-safe.
+ * even if an unsafe recovery rewinds those. Only codecs and feature switches may ask for it. Thread-safe.
  */
 public final class ClusterLevel {
     private final Levels supported;

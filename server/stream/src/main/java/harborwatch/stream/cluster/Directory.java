@@ -2,7 +2,7 @@ package harborwatch.stream.cluster;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -54,7 +54,7 @@ public interface Directory {
     }
 
     /** Where the shard's worker last said that it was refusing reports. */
-    default StrainedAreas strainedAreas(int shard) {
-        return StrainedAreas.NONE;
+    default OverloadedAreas overloadedAreas(int shard) {
+        return OverloadedAreas.NONE;
     }
 }

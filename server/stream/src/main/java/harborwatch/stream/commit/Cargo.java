@@ -6,7 +6,7 @@ import harborwatch.model.CellSet;
 import harborwatch.model.PackedRows;
 import harborwatch.model.Sections;
 import harborwatch.model.TableRow;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import java.util.List;
 
 /** What a {@link Transfer} carries. Everything that changes owner is one of these. It is encoded as a type and {@link Sections}. */
@@ -34,9 +34,9 @@ public sealed interface Cargo {
     }
 
     /** Tracks, forwarded observations, and the rows that are anchored to those tracks or to the receiver. */
-    record Tracks(Parcel parcel, ShardCounters causes, List<TableRow> rows) implements Cargo {
-        public Tracks(Parcel parcel, ShardCounters causes) {
-            this(parcel, causes, List.of());
+    record Tracks(Handoff handoff, ShardCounters causes, List<TableRow> rows) implements Cargo {
+        public Tracks(Handoff handoff, ShardCounters causes) {
+            this(handoff, causes, List.of());
         }
     }
 
@@ -58,10 +58,10 @@ public sealed interface Cargo {
         var out = new ByteWriter();
         switch (this) {
             // Rounded as in a record, so that a version is the same wherever it is read.
-            case Tracks(Parcel parcel, var _, var _) ->
+            case Tracks(Handoff handoff, var _, var _) ->
                 out.putByte(TRACKS)
-                        .putSection(BODY, body -> PackedRows.write(body, parcel.tracks()))
-                        .putSection(DETAIL, parcel.detail());
+                        .putSection(BODY, body -> PackedRows.write(body, handoff.tracks()))
+                        .putSection(DETAIL, handoff.detail());
             case Relayed(ShardCounters taken) -> out.putByte(RELAYED).putSection(BODY, taken::write);
             case Ids(IdSet savedIds) -> out.putByte(IDS).putSection(BODY, savedIds::write);
             case Cell(CellSet cells, IdSet newestIds, long logTime, var _, var _) ->
@@ -93,7 +93,7 @@ public sealed interface Cargo {
         ShardCounters causes = sections.has(CAUSES) ? ShardCounters.read(sections.reader(CAUSES)) : ShardCounters.ZERO;
         List<TableRow> rows = TableRow.read(sections.reader(ROWS));
         return switch (type) {
-            case TRACKS -> new Tracks(new Parcel(PackedRows.read(body), sections.copy(DETAIL)), causes, rows);
+            case TRACKS -> new Tracks(new Handoff(PackedRows.read(body), sections.copy(DETAIL)), causes, rows);
             case RELAYED -> new Relayed(ShardCounters.read(body));
             case IDS -> new Ids(IdSet.read(body));
             default -> {

@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * What a series of commits does to a shard's tracks: first some leave, and then some are replaced.
  *
- * @param rows the last of each track that has not left after it, with its last memo and notes
+ * @param rows the last of each track that has not left after it, with its last tracker state and notes
  */
 public record TrackChanges(long[] released, TrackRows rows) {
     public static TrackChanges of(List<Commit> commits) {
@@ -53,8 +53,8 @@ public record TrackChanges(long[] released, TrackRows rows) {
         /** By slot: the track's row, or {@link #CLOSED} if nothing earlier matters. */
         private final IntArrayList rowsBySlot = new IntArrayList();
 
-        /** By slot: 1 unless the track's row still lacks a memo. */
-        private final IntArrayList hasMemo = new IntArrayList();
+        /** By slot: 1 unless the track's row still lacks a tracker state. */
+        private final IntArrayList hasTrackerState = new IntArrayList();
 
         private final RowPicker picker = new RowPicker();
         private final int[] slots = new int[RowBlock.ROWS];
@@ -66,10 +66,10 @@ public record TrackChanges(long[] released, TrackRows rows) {
             }
             picker.clear();
             picker.add(commit.rows());
-            picker.pickThoseWithMemos(commit.rows(), 0);
+            picker.pickThoseWithTrackerStates(commit.rows(), 0);
             picker.skim(commit.rows(), this::pick);
             picker.pickThoseWithNotes(commit.rows(), 0);
-            TrackRows earlier = picker.unpackWithMemos(commit.rows(), 0);
+            TrackRows earlier = picker.unpackWithTrackerStates(commit.rows(), 0);
             picker.pickedRows().forEach((int row) -> take(earlier, row));
         }
 
@@ -82,7 +82,7 @@ public record TrackChanges(long[] released, TrackRows rows) {
             long complete = 0;
             for (long left = picker.picked(block.first()) & ~unseen; left != 0; left &= left - 1) {
                 int i = Long.numberOfTrailingZeros(left);
-                complete |= (long) hasMemo.getInt(slots[i]) << i;
+                complete |= (long) hasTrackerState.getInt(slots[i]) << i;
             }
             picker.pick(block.first(), unseen);
             picker.drop(block.first(), complete);
@@ -100,10 +100,10 @@ public record TrackChanges(long[] released, TrackRows rows) {
         private void note(int slot, int row) {
             if (slot == rowsBySlot.size()) {
                 rowsBySlot.add(row);
-                hasMemo.add(0);
+                hasTrackerState.add(0);
             }
             rowsBySlot.set(slot, row);
-            hasMemo.set(slot, row == CLOSED || rows.hasMemo(row) ? 1 : 0);
+            hasTrackerState.set(slot, row == CLOSED || rows.hasTrackerState(row) ? 1 : 0);
         }
     }
 }

@@ -50,7 +50,7 @@ public final class Router {
 
     private static final long PATIENCE_MS = 4_000;
 
-    /** A worker with no queue takes rows however long they have waited. If they waited for a strained one, this is their limit. */
+    /** A worker with no queue takes rows however long they have waited. If they waited for an overloaded one, this is their limit. */
     private static final long TIMELY_MS = 2_000;
 
     private static final long TIMELY_IF_QUEUED_MS = 2_600;
@@ -159,7 +159,7 @@ public final class Router {
     public AlertDesk alerts() {
         return commands -> {
             List<CompletableFuture<AlertOutcome>> outcomes = commands.stream()
-                    .map(command -> Errand.run(command, enquiries, directory))
+                    .map(command -> CommandDispatch.run(command, enquiries, directory))
                     .toList();
             enquiries.flush();
             wantPoll.run();

@@ -10,8 +10,8 @@ public interface ReplicatedLog {
     /** A log skips to a new era of so many terms wherever it may have lost entries. */
     long TERMS_IN_AN_ERA = 100_000;
 
-    /** A restart of all replicas skips a multiple of so many eras, and a vouch does not. */
-    long VOUCHES_COUNTED = 4;
+    /** A restart of all replicas skips a multiple of so many eras, and an unsafe recovery does not. */
+    long UNSAFE_RECOVERIES_COUNTED = 4;
 
     /** Whether the log may have lost entries between two of its terms. */
     static boolean hasNewEraBetween(long earlier, long later) {
@@ -19,8 +19,8 @@ public interface ReplicatedLog {
     }
 
     /** Whether an operator vouched for the log between two of its terms. */
-    static boolean hasVouchBetween(long earlier, long later) {
-        return (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % VOUCHES_COUNTED != 0;
+    static boolean hasUnsafeRecoveryBetween(long earlier, long later) {
+        return (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % UNSAFE_RECOVERIES_COUNTED != 0;
     }
 
     /**

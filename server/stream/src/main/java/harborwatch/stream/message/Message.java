@@ -130,7 +130,7 @@ public sealed interface Message {
     record Ghosts(int shard, int fromShard, long sequence, byte[] ghosts) implements ToShard {}
 
     /** What the rules of two shards tell each other. Only a cluster with zones sends it. */
-    record Bulletin(int shard, int fromShard, byte[] content) implements ToShard {}
+    record NeighbourSummary(int shard, int fromShard, byte[] content) implements ToShard {}
 
     /**
      * Asks what {@code shard} recalls of commits of {@code fromShard} after {@code sequence}.

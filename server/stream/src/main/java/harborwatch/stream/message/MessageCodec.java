@@ -15,13 +15,13 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Ask;
-import harborwatch.stream.message.Message.Bulletin;
 import harborwatch.stream.message.Message.ClaimQuery;
 import harborwatch.stream.message.Message.Claims;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.Inquiry;
+import harborwatch.stream.message.Message.NeighbourSummary;
 import harborwatch.stream.message.Message.Recall;
 import harborwatch.stream.message.Message.RecallQuery;
 import harborwatch.stream.message.Message.Receipt;
@@ -85,7 +85,7 @@ public final class MessageCodec {
                 out.putByte('G').putVarint(m.shard()).putVarint(m.fromShard());
                 out.putVarint(m.sequence()).putBlob(m.ghosts());
             }
-            case Bulletin m ->
+            case NeighbourSummary m ->
                 out.putByte('Z').putVarint(m.shard()).putVarint(m.fromShard()).putBlob(m.content());
             case RecallQuery m -> {
                 out.putByte('q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
@@ -127,7 +127,7 @@ public final class MessageCodec {
             case 'r' -> new Message.Reminder(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
             case 'm' -> new Message.Missing(in.getVarintAsInt(), in.getVarintAsInt());
             case 'G' -> new Ghosts(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint(), in.getBlob());
-            case 'Z' -> new Bulletin(in.getVarintAsInt(), in.getVarintAsInt(), in.getBlob());
+            case 'Z' -> new NeighbourSummary(in.getVarintAsInt(), in.getVarintAsInt(), in.getBlob());
             case 'q' ->
                 new RecallQuery(
                         in.getVarintAsInt(),

@@ -16,7 +16,7 @@ import harborwatch.stream.commit.Relays;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.StateFormat;
 import harborwatch.stream.commit.Transfer;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +141,7 @@ public final class OldRecords {
     }
 
     private static Cargo tracks(TrackRows tracks, ByteReader in) {
-        return new Cargo.Tracks(new Parcel(tracks, in.getBlob()), ShardCounters.read(in));
+        return new Cargo.Tracks(new Handoff(tracks, in.getBlob()), ShardCounters.read(in));
     }
 
     private static Cargo cell(CellSet cells, ByteReader in) {

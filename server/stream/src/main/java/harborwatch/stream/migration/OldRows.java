@@ -9,8 +9,8 @@ import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
 
 /**
- * Converts the rows of releases up to 0.9.0, whose memo was four words in one of four layouts. Layout 1 is still the start of a
- * memo. The others gave up the covariance for what is now in columns and notes:
+ * Converts the rows of releases up to 0.9.0, whose tracker state was four words in one of four layouts. Layout 1 is still the start of a
+ * tracker state. The others gave up the covariance for what is now in columns and notes:
  *
  * <pre>
  * word 0  the id that was removed if it is suppressed, and else the identity that its transponder sends
@@ -46,87 +46,87 @@ final class OldRows {
         words.getCount();
         for (int row = 0; row < rows.size(); row++) {
             words.take(7 * Long.BYTES);
-            convert(rows, row, readMemo(words));
+            convert(rows, row, readTrackerState(words));
         }
         return rows;
     }
 
-    /** What is published, and then for each 64 rows a mask of those that have a memo, and their words. */
+    /** What is published, and then for each 64 rows a mask of those that have a tracker state, and their words. */
     static TrackRows readPacked(ByteReader in) {
         TrackRows rows = PackedRows.readPublished(new ByteReader(in.take(in.getInt())));
-        var memos = new ByteReader(in.take(in.getInt()));
+        var trackerStates = new ByteReader(in.take(in.getInt()));
         long present = 0;
         for (int row = 0; row < rows.size(); row++) {
-            present = row % Long.SIZE == 0 ? memos.getLong() : present;
-            convert(rows, row, (present & 1L << row) == 0 ? new long[WORDS] : readMemo(memos));
+            present = row % Long.SIZE == 0 ? trackerStates.getLong() : present;
+            convert(rows, row, (present & 1L << row) == 0 ? new long[WORDS] : readTrackerState(trackerStates));
         }
         return rows;
     }
 
-    private static long[] readMemo(ByteReader in) {
-        long[] memo = new long[WORDS];
-        in.getLongs(memo, WORDS);
-        return memo;
+    private static long[] readTrackerState(ByteReader in) {
+        long[] trackerState = new long[WORDS];
+        in.getLongs(trackerState, WORDS);
+        return trackerState;
     }
 
-    private static void convert(TrackRows rows, int row, long[] memo) {
+    private static void convert(TrackRows rows, int row, long[] trackerState) {
         if (rows.status(row).isFinal()) {
             return;
         }
-        if (layoutOf(memo) == 0) {
+        if (layoutOf(trackerState) == 0) {
             rows.keepColumnsAsBefore(row);
             return;
         }
-        rows.setMemo(row, plain(memo, rows.time(row)));
-        rows.setNotes(row, notes(rows, row, memo));
-        if (layoutOf(memo) != PLAIN && isSuppressed(rows, row)) {
-            rows.setRemoval(row, memo[0], layoutOf(memo) == RELIC);
-            rows.setMergedInto(row, memo[1]);
-        } else if (layoutOf(memo) == CORRECTED) {
+        rows.setTrackerState(row, plain(trackerState, rows.time(row)));
+        rows.setNotes(row, notes(rows, row, trackerState));
+        if (layoutOf(trackerState) != PLAIN && isSuppressed(rows, row)) {
+            rows.setRemoval(row, trackerState[0], layoutOf(trackerState) == RELIC);
+            rows.setMergedInto(row, trackerState[1]);
+        } else if (layoutOf(trackerState) == CORRECTED) {
             boolean isCorrected = (rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
-            rows.setSentIdentity(row, isCorrected ? memo[0] : Identity.NONE);
-            rows.setOnlyCalled(row, (field(memo, 0) & ONLY_CALLED) != 0);
+            rows.setSentIdentity(row, isCorrected ? trackerState[0] : Identity.NONE);
+            rows.setOnlyCalled(row, (field(trackerState, 0) & ONLY_CALLED) != 0);
         }
     }
 
     /** With a round covariance, if that is all that was kept. */
-    private static ByteWriter plain(long[] memo, long timeMs) {
+    private static ByteWriter plain(long[] trackerState, long timeMs) {
         var out = new ByteWriter(WORDS * Long.BYTES);
-        if (layoutOf(memo) == PLAIN) {
-            return out.putLongs(memo, WORDS);
+        if (layoutOf(trackerState) == PLAIN) {
+            return out.putLongs(trackerState, WORDS);
         }
-        long position = halfOfLog(memo[2] & 0xff);
-        long velocity = halfOfLog(memo[2] >>> 8 & 0xff);
-        long birth = memo[2] >>> Integer.SIZE;
-        if (layoutOf(memo) == MERGED) {
+        long position = halfOfLog(trackerState[2] & 0xff);
+        long velocity = halfOfLog(trackerState[2] >>> 8 & 0xff);
+        long birth = trackerState[2] >>> Integer.SIZE;
+        if (layoutOf(trackerState) == MERGED) {
             long second = Math.floorDiv(timeMs, 1_000);
             int unusedBits = Long.SIZE - FIELD_BITS;
-            birth = 1_000 * (second - ((second - field(memo, 1)) << unusedBits >> unusedBits));
+            birth = 1_000 * (second - ((second - field(trackerState, 1)) << unusedBits >> unusedBits));
         }
         return out.putLong(position | position << 32)
                 .putLong(velocity << 16)
                 .putLong(velocity << 16 | birth << Integer.SIZE)
-                .putLong((memo[3] & ~0xfL) | PLAIN);
+                .putLong((trackerState[3] & ~0xfL) | PLAIN);
     }
 
-    private static byte[] notes(TrackRows rows, int row, long[] memo) {
+    private static byte[] notes(TrackRows rows, int row, long[] trackerState) {
         var out = new ByteWriter();
-        boolean keepsAlarm = layoutOf(memo) == CORRECTED && !isSuppressed(rows, row);
+        boolean keepsAlarm = layoutOf(trackerState) == CORRECTED && !isSuppressed(rows, row);
         boolean isInDistress = Condition.emergency(rows.condition(row)) != Emergency.NONE;
         if (keepsAlarm || isInDistress) {
-            long times = keepsAlarm ? memo[1] : 0;
+            long times = keepsAlarm ? trackerState[1] : 0;
             long signalMs = times & ((1L << TIME_BITS) - 1);
             // Releases before 0.7.0 did not keep the time.
             long distressMs = signalMs == 0 && isInDistress ? rows.time(row) : signalMs;
-            int flags = keepsAlarm ? field(memo, 0) & ((1 << EPISODE_SHIFT) - 1) & ~ONLY_CALLED : 0;
+            int flags = keepsAlarm ? field(trackerState, 0) & ((1 << EPISODE_SHIFT) - 1) & ~ONLY_CALLED : 0;
             out.putSection(
                     ALARM, body -> body.putByte(flags).putVarint(distressMs).putVarint(times >>> TIME_BITS));
         }
-        if (layoutOf(memo) != PLAIN && isSuppressed(rows, row)) {
+        if (layoutOf(trackerState) != PLAIN && isSuppressed(rows, row)) {
             out.putSection(REMOVAL, body -> {
-                body.putVarint(field(memo, 0));
-                if (layoutOf(memo) == MERGED) {
-                    body.putFloat(field(memo, 2) * GAP_UNIT_M).putFloat(field(memo, 3) * GAP_UNIT_M);
+                body.putVarint(field(trackerState, 0));
+                if (layoutOf(trackerState) == MERGED) {
+                    body.putFloat(field(trackerState, 2) * GAP_UNIT_M).putFloat(field(trackerState, 3) * GAP_UNIT_M);
                 }
             });
         }
@@ -137,12 +137,12 @@ final class OldRows {
         return (rows.flags(row) & TrackRows.FLAG_SUPPRESSED) != 0;
     }
 
-    private static int layoutOf(long[] memo) {
-        return (int) memo[3] & 0xf;
+    private static int layoutOf(long[] trackerState) {
+        return (int) trackerState[3] & 0xf;
     }
 
-    private static int field(long[] memo, int place) {
-        return (int) (memo[2] >>> (Short.SIZE + FIELD_BITS * place)) & ((1 << FIELD_BITS) - 1);
+    private static int field(long[] trackerState, int place) {
+        return (int) (trackerState[2] >>> (Short.SIZE + FIELD_BITS * place)) & ((1 << FIELD_BITS) - 1);
     }
 
     /** A byte held a standard deviation from 2.5 cm to 50 km. */

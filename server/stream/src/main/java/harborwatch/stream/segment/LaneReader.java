@@ -2,13 +2,13 @@ package harborwatch.stream.segment;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import harborwatch.model.Aside;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.PlotBlock;
 import harborwatch.model.TrackedObservations;
+import harborwatch.model.UntrackedReport;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
@@ -124,7 +124,7 @@ public final class LaneReader {
     }
 
     public boolean isLate() {
-        return ((value(Fields.SHAPE) >> Fields.KIND_SHIFT) & Aside.LATE) != 0;
+        return ((value(Fields.SHAPE) >> Fields.KIND_SHIFT) & UntrackedReport.LATE) != 0;
     }
 
     public void addTo(TrackedObservations batch) {

@@ -8,7 +8,7 @@ public interface CommitListener {
     void onCommit(Commit commit);
 
     /** The next commit is the first since an operator vouched for the log, so some may have been lost before it. */
-    default void onVouch() {}
+    default void onUnsafeRecovery() {}
 
     /** The replica has jumped to a checkpoint. The next commit follows {@code position}. */
     default void onRestore(LogPosition position) {}

@@ -10,7 +10,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.message.Message.Delivery;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.Step;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -65,15 +65,15 @@ public record Repair(
             this.newTrackIds = newTrackIds;
         }
 
-        /** What the tracker gets for a parcel. */
-        public Parcel screen(Delivery delivery, Parcel parcel) {
+        /** What the tracker gets for a handoff. */
+        public Handoff screen(Delivery delivery, Handoff handoff) {
             if (delivery.transfer().number() > inFlight.get(delivery.fromShard())) {
-                return parcel;
+                return handoff;
             }
-            TrackRows tracks = parcel.tracks();
+            TrackRows tracks = handoff.tracks();
             TrackRows current = Salvage.part(tracks, row -> isNewest(tracks, row));
             boolean wasTaken = delivery.transfer().number() <= relayed.get(delivery.fromShard());
-            return Parcel.lastHop(renumber(current), wasTaken ? new Observations(0) : parcel.forwarded());
+            return Handoff.lastHop(renumber(current), wasTaken ? new Observations(0) : handoff.forwarded());
         }
 
         /** The rows of a transfer, without those of the tracks that {@link #screen} leaves out: they went on with them. */
@@ -82,7 +82,7 @@ public record Repair(
                     || !(cargo instanceof Cargo.Tracks sent)) {
                 return cargo.rows();
             }
-            TrackRows tracks = sent.parcel().tracks();
+            TrackRows tracks = sent.handoff().tracks();
             var passedOn = new LongOpenHashSet();
             for (int row = 0; row < tracks.size(); row++) {
                 if (!isNewest(tracks, row)) {

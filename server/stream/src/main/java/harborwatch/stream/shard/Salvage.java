@@ -4,32 +4,32 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.Step;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
- * Stands in for a tracker, for what that fails on in a parcel. It ends such a track, whose object gets a new one from its
+ * Stands in for a tracker, for what that fails on in a handoff. It ends such a track, whose object gets a new one from its
  * next reports, and applies such an observation to a track of its own that ends at once.
  */
 public final class Salvage {
     private Salvage() {}
 
-    /** A parcel's items are its tracks, and then its observations. */
-    public static int items(Parcel parcel) {
-        return parcel.tracks().size() + parcel.forwarded().size();
+    /** A handoff's items are its tracks, and then its observations. */
+    public static int items(Handoff handoff) {
+        return handoff.tracks().size() + handoff.forwarded().size();
     }
 
-    public static Parcel part(Parcel parcel, IntPredicate isKept) {
-        Observations reports = parcel.forwarded();
+    public static Handoff part(Handoff handoff, IntPredicate isKept) {
+        Observations reports = handoff.forwarded();
         var kept = new Observations();
         for (int report = 0; report < reports.size(); report++) {
-            if (isKept.test(parcel.tracks().size() + report)) {
+            if (isKept.test(handoff.tracks().size() + report)) {
                 kept.add(reports, report);
             }
         }
-        return Parcel.bare(part(parcel.tracks(), isKept), kept);
+        return Handoff.bare(part(handoff.tracks(), isKept), kept);
     }
 
     public static TrackRows part(TrackRows tracks, IntPredicate isKept) {
@@ -42,13 +42,13 @@ public final class Salvage {
         return kept;
     }
 
-    public static void add(Parcel parcel, Step step, LongSupplier newTrackIds) {
+    public static void add(Handoff handoff, Step step, LongSupplier newTrackIds) {
         TrackRows rows = step.changes();
-        for (int sent = 0; sent < parcel.tracks().size(); sent++) {
-            int row = rows.add(parcel.tracks(), sent);
+        for (int sent = 0; sent < handoff.tracks().size(); sent++) {
+            int row = rows.add(handoff.tracks(), sent);
             rows.setHead(row, rows.version(row) + 1, Status.ENDED, rows.kind(row), rows.flags(row));
         }
-        Observations reports = parcel.forwarded();
+        Observations reports = handoff.forwarded();
         for (int report = 0; report < reports.size(); report++) {
             int row = rows.add(newTrackIds.getAsLong());
             rows.setHead(row, 1, Status.ENDED, Kind.UNKNOWN, 0);

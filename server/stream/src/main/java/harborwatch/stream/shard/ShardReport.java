@@ -3,7 +3,7 @@ package harborwatch.stream.shard;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.commit.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ public record ShardReport(
             int lagMs,
             boolean movingCell,
             long[] sampledLeaves,
-            StrainedAreas strained) {}
+            OverloadedAreas overloaded) {}
 
     public void write(ByteWriter out) {
         out.putByte(VERSION).putVarint(shard).putVarint(epoch);
@@ -49,7 +49,7 @@ public record ShardReport(
         if (load != null) {
             out.putFloat(load.observationsPerSecond()).putFloat(load.busyFraction());
             out.putVarint(load.lagMs()).putByte(load.movingCell() ? 1 : 0);
-            load.strained().write(out);
+            load.overloaded().write(out);
             out.putVarint(load.sampledLeaves().length).putLongs(load.sampledLeaves(), load.sampledLeaves().length);
         }
     }
@@ -71,9 +71,9 @@ public record ShardReport(
         float busyFraction = in.getFloat();
         int lagMs = in.getVarintAsInt();
         boolean movingCell = in.getByte() != 0;
-        StrainedAreas strained = StrainedAreas.read(in);
+        OverloadedAreas overloaded = OverloadedAreas.read(in);
         long[] leaves = new long[in.getCount()];
         in.getLongs(leaves, leaves.length);
-        return new Load(rate, busyFraction, lagMs, movingCell, leaves, strained);
+        return new Load(rate, busyFraction, lagMs, movingCell, leaves, overloaded);
     }
 }

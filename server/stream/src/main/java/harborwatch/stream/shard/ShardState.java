@@ -132,7 +132,7 @@ public final class ShardState {
                 epoch,
                 logTime,
                 dependencies,
-                tracks().withoutMemos(),
+                tracks().withoutTrackerStates(),
                 inTransit(),
                 received,
                 ownership,
@@ -145,9 +145,9 @@ public final class ShardState {
             Cargo cargo = Cargo.decode(transfer.cargo());
             if (cargo instanceof Cargo.Tracks || !cargo.rows().isEmpty()) {
                 TrackRows leaving =
-                        cargo instanceof Cargo.Tracks sent ? sent.parcel().tracks() : new TrackRows(0);
-                inTransit.add(
-                        new InTransit(transfer.toShard(), transfer.number(), leaving.withoutMemos(), cargo.rows()));
+                        cargo instanceof Cargo.Tracks sent ? sent.handoff().tracks() : new TrackRows(0);
+                inTransit.add(new InTransit(
+                        transfer.toShard(), transfer.number(), leaving.withoutTrackerStates(), cargo.rows()));
             }
         }
         return inTransit;

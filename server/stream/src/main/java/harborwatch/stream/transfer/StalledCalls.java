@@ -23,7 +23,7 @@ public final class StalledCalls {
         var all = new ArrayList<>(asked);
         for (Transfer transfer : stalled) {
             if (Cargo.decode(transfer.cargo()) instanceof Cargo.Tracks tracks) {
-                Observations rows = tracks.parcel().forwarded();
+                Observations rows = tracks.handoff().forwarded();
                 for (int row = 0; row < rows.size(); row++) {
                     char condition = Signal.conditionOf(rows, row);
                     if (Condition.emergency(condition) != Emergency.NONE) {

@@ -1,6 +1,6 @@
 package harborwatch.stream.worker;
 
-import harborwatch.alerts.Pledge;
+import harborwatch.alerts.AppliedRuleVersion;
 import harborwatch.alerts.Turn;
 import harborwatch.alerts.Watch;
 import harborwatch.alerts.patrol.Beat;
@@ -51,7 +51,7 @@ import harborwatch.stream.transfer.RowShipping;
 import harborwatch.stream.transfer.SharedCells;
 import harborwatch.stream.transfer.StalledCalls;
 import harborwatch.stream.transfer.TransferSender;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
@@ -153,7 +153,7 @@ final class Composer {
 
     /** True while this node has yet to get rules that the shard has promised to judge by. */
     boolean lacksRules() {
-        return context.rules().get().version() < Pledge.of(shard, tables);
+        return context.rules().get().version() < AppliedRuleVersion.of(shard, tables);
     }
 
     /** True while alerts have changes that no record has had room for. */
@@ -186,7 +186,7 @@ final class Composer {
 
     /** The same, with what has been taken out of the input's transfer, since the tracker fails on it. */
     ByteBuffer compose(
-            Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds, @Nullable Parcel faulty) {
+            Pending record, long clusterTimeMs, StepInput input, List<IdSet> earlierIds, @Nullable Handoff faulty) {
         begin(record, clusterTimeMs);
         Tracking tracking = tracker();
         if (!newIds.isEmpty()) {
@@ -199,10 +199,10 @@ final class Composer {
         }
         Repair.Part repair = record.repair.new Part(this::newTrackId);
         for (Delivery delivery : input.deliveries()) {
-            take(record, delivery, earlierIds, repair, parcel -> {
-                Parcel screened = repair.screen(delivery, parcel);
+            take(record, delivery, earlierIds, repair, handoff -> {
+                Handoff screened = repair.screen(delivery, handoff);
                 watch().patrol().noteArriving(screened.tracks());
-                tracking.acceptParcel(delivery.fromShard(), screened, logTime);
+                tracking.acceptHandoff(delivery.fromShard(), screened, logTime);
             });
         }
         admit(record, input.slices(), earlierIds);
@@ -230,7 +230,7 @@ final class Composer {
                     causesOf(record, !rows.isEmpty())));
         }
         shipping.takeStrays().forEach((receiver, rows) -> {
-            Parcel empty = Parcel.bare(new TrackRows(0), new Observations(0));
+            Handoff empty = Handoff.bare(new TrackRows(0), new Observations(0));
             record.transfers.add(outgoing.compose(receiver, new Cargo.Tracks(empty, causesOf(record, true), rows)));
         });
         return encode(record, step, released);
@@ -242,7 +242,7 @@ final class Composer {
         Step step = Step.of(new TrackRows());
         try {
             Repair.Part repair = Repair.NONE.new Part(this::newTrackId);
-            take(record, delivery, earlierIds, repair, parcel -> Salvage.add(parcel, step, this::newTrackId));
+            take(record, delivery, earlierIds, repair, handoff -> Salvage.add(handoff, step, this::newTrackId));
         } catch (UnknownFormatException later) {
             throw later;
         } catch (RuntimeException unreadable) {
@@ -300,9 +300,9 @@ final class Composer {
         sharedCells.receive(shared.ids());
     }
 
-    void receive(Message.Bulletin bulletin) {
+    void receive(Message.NeighbourSummary neighbourSummary) {
         if (watch != null) {
-            watch.patrol().receive(bulletin.fromShard(), bulletin.content());
+            watch.patrol().receive(neighbourSummary.fromShard(), neighbourSummary.content());
         }
     }
 
@@ -438,7 +438,8 @@ final class Composer {
                 record.repair.versionSkip());
         record.findings.addAll(watch().step(turn, tracker == null ? Fleet.UNKNOWN : tracker.fleet()));
         watch().patrol()
-                .post((content, receiver) -> record.notices.add(new Message.Bulletin(receiver, shard, content)));
+                .post((content, receiver) ->
+                        record.notices.add(new Message.NeighbourSummary(receiver, shard, content)));
         keeper.step(tables, step, logTime);
     }
 
@@ -492,20 +493,20 @@ final class Composer {
     }
 
     private void take(
-            Pending record, Delivery delivery, List<IdSet> earlierIds, Repair.Part repair, Consumer<Parcel> taker) {
+            Pending record, Delivery delivery, List<IdSet> earlierIds, Repair.Part repair, Consumer<Handoff> taker) {
         received = received.raise(delivery.fromShard(), delivery.transfer().number());
         Cargo cargo = Cargo.decode(delivery.transfer().cargo());
         dependencies = dependencies.raise(cargo.causes());
         repair.screenRows(delivery, cargo).forEach(tables::adopt);
         switch (cargo) {
-            case Cargo.Tracks(Parcel parcel, var _, var _) -> {
-                for (int row = 0; row < parcel.tracks().size(); row++) {
+            case Cargo.Tracks(Handoff handoff, var _, var _) -> {
+                for (int row = 0; row < handoff.tracks().size(); row++) {
                     record.arrivals.add(
-                            new Arrival(delivery.fromShard(), parcel.tracks().id(row)));
-                    tables.forgetDeparture(parcel.tracks().id(row));
+                            new Arrival(delivery.fromShard(), handoff.tracks().id(row)));
+                    tables.forgetDeparture(handoff.tracks().id(row));
                 }
-                taker.accept(parcel);
-                noteForwarded(record, delivery, parcel.forwarded());
+                taker.accept(handoff);
+                noteForwarded(record, delivery, handoff.forwarded());
             }
             case Cargo.Relayed(ShardCounters taken) -> record.relays = record.relays.raise(delivery.fromShard(), taken);
             case Cargo.Ids(IdSet savedIds) -> record.savedIds.addUnknown(savedIds, earlierIds.toArray(IdSet[]::new));
@@ -573,20 +574,20 @@ final class Composer {
                                 && record.forwardedSeqs.contains(all.rows().seq[row]));
     }
 
-    /** Turns the tracker's parcels into transfers and its ghosts into notices. Returns the tracks that leave. */
+    /** Turns the tracker's handoffs into transfers and its ghosts into notices. Returns the tracks that leave. */
     private long[] writeToNeighbours(Pending record, Step step) {
         var released = new LongArrayList();
         boolean passesOn = mayPassOn(record, step.observations());
-        step.parcels().forEach((neighbour, parcel) -> {
+        step.handoffs().forEach((neighbour, handoff) -> {
             if (passesOn) {
                 record.transfers.add(outgoing.compose(neighbour, new Cargo.Relayed(record.forwardedIn)));
             }
-            for (int row = 0; row < parcel.tracks().size(); row++) {
-                released.add(parcel.tracks().id(row));
+            for (int row = 0; row < handoff.tracks().size(); row++) {
+                released.add(handoff.tracks().id(row));
             }
-            ShardCounters causes = causesOf(record, parcel.tracks().size() > 0);
+            ShardCounters causes = causesOf(record, handoff.tracks().size() > 0);
             record.transfers.add(outgoing.compose(
-                    neighbour, new Cargo.Tracks(parcel, causes, shipping.takeOn(parcel.tracks(), neighbour))));
+                    neighbour, new Cargo.Tracks(handoff, causes, shipping.takeOn(handoff.tracks(), neighbour))));
         });
         step.ghosts()
                 .forEach((neighbour, ghosts) ->

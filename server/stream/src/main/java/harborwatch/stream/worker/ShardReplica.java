@@ -62,8 +62,8 @@ public final class ShardReplica implements LogMachine {
             // A stray from an earlier epoch harms nobody. If it was this worker's, the stall ends the epoch.
             return;
         }
-        if (state.position.sequence() > 0 && ReplicatedLog.hasVouchBetween(state.epoch, commit.epoch())) {
-            listener.onVouch();
+        if (state.position.sequence() > 0 && ReplicatedLog.hasUnsafeRecoveryBetween(state.epoch, commit.epoch())) {
+            listener.onUnsafeRecovery();
         }
         state.apply(commit);
         context.directory().level().raiseTo(state.level);

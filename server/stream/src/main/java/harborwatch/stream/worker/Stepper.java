@@ -19,7 +19,7 @@ import harborwatch.stream.shard.Slice;
 import harborwatch.stream.transfer.TransferReceiver;
 import harborwatch.stream.worker.Quarantine.Finding;
 import harborwatch.stream.worker.Quarantine.Trial;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -227,7 +227,7 @@ final class Stepper {
         BitSet sound = cargo == null
                 ? new BitSet()
                 : Sieve.soundOf(
-                        Salvage.items(cargo.parcel()),
+                        Salvage.items(cargo.handoff()),
                         kept -> trial(composers.get(), partOf(poisoned, cargo, kept), record, clusterTime)
                                 == Trial.PASSED);
         if (cargo == null || sound.isEmpty()) {
@@ -238,14 +238,14 @@ final class Stepper {
             return composer.salvage(record, clusterTime, poisoned, earlierIds, isKept);
         }
         composer = composers.get();
-        Parcel faulty = Salvage.part(cargo.parcel(), item -> !sound.get(item));
+        Handoff faulty = Salvage.part(cargo.handoff(), item -> !sound.get(item));
         return composer.compose(record, clusterTime, partOf(poisoned, cargo, sound), earlierIds, faulty);
     }
 
     private static Cargo.@Nullable Tracks readableTracks(Delivery delivery) {
         try {
             return Cargo.decode(delivery.transfer().cargo()) instanceof Cargo.Tracks tracks
-                            && Salvage.items(tracks.parcel()) > 0
+                            && Salvage.items(tracks.handoff()) > 0
                     ? tracks
                     : null;
         } catch (UnknownFormatException later) {
@@ -257,7 +257,7 @@ final class Stepper {
     }
 
     private static StepInput partOf(Delivery delivery, Cargo.Tracks cargo, BitSet kept) {
-        byte[] part = new Cargo.Tracks(Salvage.part(cargo.parcel(), kept::get), cargo.causes(), cargo.rows()).encode();
+        byte[] part = new Cargo.Tracks(Salvage.part(cargo.handoff(), kept::get), cargo.causes(), cargo.rows()).encode();
         Transfer whole = delivery.transfer();
         return StepInput.of(List.of(new Delivery(
                 delivery.fromShard(), delivery.follows(), new Transfer(whole.toShard(), whole.number(), part))));

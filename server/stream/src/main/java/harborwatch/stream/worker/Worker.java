@@ -3,7 +3,7 @@ package harborwatch.stream.worker;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
 import harborwatch.model.ObservationIds;
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.model.Verdict;
 import harborwatch.stream.admission.Excess;
 import harborwatch.stream.admission.Intake;
@@ -120,7 +120,7 @@ final class Worker {
         queue = new Intake(
                 context.monotonicMs(),
                 state::tracks,
-                !context.directory().strainedAreas(config.shard()).equals(StrainedAreas.NONE),
+                !context.directory().overloadedAreas(config.shard()).equals(OverloadedAreas.NONE),
                 overdue);
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
@@ -152,7 +152,7 @@ final class Worker {
             case Delivery delivery -> stepper.incoming().add(delivery);
             case Ghosts ghosts -> stepper.incoming().add(ghosts);
             case SharedIds shared -> stepper.composer().receive(shared);
-            case Message.Bulletin bulletin -> stepper.composer().receive(bulletin);
+            case Message.NeighbourSummary neighbourSummary -> stepper.composer().receive(neighbourSummary);
             case Receipt receipt -> outgoing.onReceipt(receipt);
             case Message.Reminder reminder ->
                 stepper.incoming().remind(reminder).ifPresent(context::send);
@@ -413,7 +413,7 @@ final class Worker {
         }
         int level = context.directory().level().get();
         return (queue.hasFullStep() && pending.size() < InFlight.MOST_IF_FULL)
-                || (pending.size() < inFlight.most(level) && !queue.isStrained() && !log.areLinksFull());
+                || (pending.size() < inFlight.most(level) && !queue.isOverloaded() && !log.areLinksFull());
     }
 
     private Stream<Batch> unanswered() {
@@ -498,7 +498,7 @@ final class Worker {
         queue.setDisksFull(!log.hasRoom());
         queue.expectDeliveryIn(msToAScreen());
         List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
-        if (queue.isStrained() || !queue.isEmpty()) {
+        if (queue.isOverloaded() || !queue.isEmpty()) {
             room.onRowsLeftOut(context.monotonicMs());
         }
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
@@ -513,9 +513,9 @@ final class Worker {
         return commits * commitMs + 2 * readersMs;
     }
 
-    /** What readers can load counts only in a strain or against an {@link Excess}, so they cannot close a cluster that has room. */
+    /** What readers can load counts only in an overload or against an {@link Excess}, so they cannot close a cluster that has room. */
     private long publishingLagMs() {
-        long deliveryMs = queue.isStrained() ? context.deliveryLagMs().getAsLong() : 0;
+        long deliveryMs = queue.isOverloaded() ? context.deliveryLagMs().getAsLong() : 0;
         return Math.max(
                 Math.max(
                         context.publishingLagMs().getAsLong(),

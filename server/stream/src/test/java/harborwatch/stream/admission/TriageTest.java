@@ -2,7 +2,7 @@ package harborwatch.stream.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.StrainedAreas;
+import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.worker.LoadRig;
 import harborwatch.stream.worker.LoadRig.Feed;
 import java.util.List;
@@ -23,14 +23,14 @@ class TriageTest {
         rig.shard.hasRoom = false;
         for (long ms : List.of(3_000L, 200_000L)) {
             rig.run(ms);
-            assertThat(strained(rig).closed()).hasSizeGreaterThanOrEqualTo(4);
+            assertThat(overloaded(rig).closed()).hasSizeGreaterThanOrEqualTo(4);
         }
 
         rig.shard.hasRoom = true;
         rig.run(1_000);
         rig.resetCounts();
         rig.run(10_000);
-        assertThat(strained(rig).closed()).isEmpty();
+        assertThat(overloaded(rig).closed()).isEmpty();
         assertThat(coast.refused()).isZero();
     }
 
@@ -54,8 +54,8 @@ class TriageTest {
 
         assertThat(rig.saved()).isGreaterThan(90_000);
         assertThat(rig.longestWaitMs()).isLessThan(1_500);
-        assertThat(strained(rig).thinned()).isNotEmpty();
-        assertThat(strained(rig).closed()).isEmpty();
+        assertThat(overloaded(rig).thinned()).isNotEmpty();
+        assertThat(overloaded(rig).closed()).isEmpty();
         if (heeds) {
             assertThat(coast)
                     .allSatisfy(radar -> assertThat(radar.refusedUnsent).isGreaterThan(3 * radar.refusedByWorker));
@@ -63,7 +63,7 @@ class TriageTest {
 
         coast.forEach(radar -> radar.turnMs = 2_500);
         rig.run(2_000);
-        assertThat(strained(rig)).isEqualTo(StrainedAreas.NONE);
+        assertThat(overloaded(rig)).isEqualTo(OverloadedAreas.NONE);
     }
 
     @ParameterizedTest
@@ -83,7 +83,7 @@ class TriageTest {
             assertThat(known).allSatisfy(radar -> assertThat(radar.shown()).isEqualTo(1));
         }
 
-        assertThat(strained(rig).closed()).isNotEmpty();
+        assertThat(overloaded(rig).closed()).isNotEmpty();
         assertThat(newcomers.stream().mapToDouble(Feed::shown).sum())
                 .as("some of the newcomers are found, rather than all of them begun")
                 .isGreaterThan(0.75);
@@ -175,7 +175,7 @@ class TriageTest {
         assertThat(rig.longestWaitMs()).isLessThan(longestWaitMs);
     }
 
-    private static StrainedAreas strained(LoadRig rig) {
-        return Objects.requireNonNull(rig.shard.replica.report().load()).strained();
+    private static OverloadedAreas overloaded(LoadRig rig) {
+        return Objects.requireNonNull(rig.shard.replica.report().load()).overloaded();
     }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class TrackChangesTest {
     private static final ByteBuffer NONE = ByteBuffer.allocate(0);
 
-    private record Kept(long version, String memo, String notes) {}
+    private record Kept(long version, String trackerState, String notes) {}
 
     private final Map<Long, Kept> expected = new HashMap<>();
     private final long[] ids = new long[150];
@@ -30,7 +30,7 @@ final class TrackChangesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
-    void aSummaryLeavesEachTrackItsLastMemoAndItsLastNotes(long seed) {
+    void aSummaryLeavesEachTrackItsLastTrackerStateAndItsLastNotes(long seed) {
         var random = new Random(seed);
         var table = new TrackTable();
         for (int turn = 0; turn < 60; turn++) {
@@ -51,14 +51,14 @@ final class TrackChangesTest {
                         rows.id(row),
                         new Kept(
                                 rows.version(row),
-                                Arrays.toString(rows.memo(row).getRest()),
+                                Arrays.toString(rows.trackerState(row).getRest()),
                                 Arrays.toString(rows.notes(row))));
             }
             assertThat(found).isEqualTo(expected);
         }
     }
 
-    /** Tracks are born, end, leave and come back. Memos grow and shrink, and few rows have notes. */
+    /** Tracks are born, end, leave and come back. Tracker states grow and shrink, and few rows have notes. */
     private Commit nextCommit(Random random) {
         var rows = new TrackRows();
         var released = new ArrayList<Long>();
@@ -67,8 +67,8 @@ final class TrackChangesTest {
             ids[place] = ids[place] == 0 ? ++births : ids[place];
             int row = rows.add(ids[place]);
             Kept before = expected.getOrDefault(ids[place], new Kept(0, "", "null"));
-            byte[] memo = before.version() == 0 || random.nextInt(4) == 0 ? anyBytes(random, 1) : new byte[0];
-            rows.setMemo(row, new ByteWriter().putBytes(memo, memo.length));
+            byte[] trackerState = before.version() == 0 || random.nextInt(4) == 0 ? anyBytes(random, 1) : new byte[0];
+            rows.setTrackerState(row, new ByteWriter().putBytes(trackerState, trackerState.length));
             if (random.nextInt(15) == 0) {
                 rows.setNotes(row, anyBytes(random, 0));
             }
@@ -76,7 +76,7 @@ final class TrackChangesTest {
                     ids[place],
                     new Kept(
                             sequence,
-                            memo.length == 0 ? before.memo() : Arrays.toString(memo),
+                            trackerState.length == 0 ? before.trackerState() : Arrays.toString(trackerState),
                             rows.notes(row) == null ? before.notes() : Arrays.toString(rows.notes(row))));
             int fate = random.nextInt(40);
             rows.setHead(row, sequence, fate == 0 ? Status.ENDED : Status.LIVE, Kind.VESSEL, 0);

@@ -51,12 +51,12 @@ class RouterTest {
     }
 
     @Test
-    void whatWaitedForAStrainedWorkerHasOnlyTheRestOfItsTimeAtTheNext() {
+    void whatWaitedForAnOverloadedWorkerHasOnlyTheRestOfItsTimeAtTheNext() {
         nowMs += 1_500;
-        var strained = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(7));
+        var overloaded = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(7));
         int[] redirect = {Answered.redirectTo(3)};
         router.receive(new Answered(
-                sent.getLast().requestId(), 1, 80_000, strained, new int[] {1}, redirect, new ObservationIds()));
+                sent.getLast().requestId(), 1, 80_000, overloaded, new int[] {1}, redirect, new ObservationIds()));
         assertThat(sent.getLast().deadline()).isEqualTo(80_500);
 
         answer(new int[] {0}, Verdict.EXPIRED.code());

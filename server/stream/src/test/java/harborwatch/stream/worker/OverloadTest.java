@@ -383,13 +383,13 @@ class OverloadTest {
     }
 
     @Test
-    void theSuccessorOfAStrainedWorkerStartsStrainedAndCalmsDownByItself() {
+    void theSuccessorOfAnOverloadedWorkerStartsOverloadedAndCalmsDownByItself() {
         var intake = new Intake(0, TrackRows::new, true, new Overdue(0));
         intake.takeStep(true, 0, 300);
-        assertThat(intake.isStrained()).isTrue();
+        assertThat(intake.isOverloaded()).isTrue();
 
         intake.takeStep(true, 0, 1_300);
-        assertThat(intake.isStrained()).isFalse();
+        assertThat(intake.isOverloaded()).isFalse();
     }
 
     private static void warmUp(LoadRig rig, long forMs) {

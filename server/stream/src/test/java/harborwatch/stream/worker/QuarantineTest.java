@@ -19,7 +19,7 @@ import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message.Delivery;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
 import harborwatch.tracking.pipeline.Tracker;
@@ -88,7 +88,7 @@ class QuarantineTest {
     void aTransferThatCannotBeReadDoesNotHoldUpTheNext() {
         rig.replica.onLeader(1);
         byte[] garbled = new Cargo.Tracks(
-                        new Parcel(new TrackRows(), new byte[] {Parcel.BARE_FORMAT}), ShardCounters.ZERO)
+                        new Handoff(new TrackRows(), new byte[] {Handoff.BARE_FORMAT}), ShardCounters.ZERO)
                 .encode();
         rig.replica.receive(new Delivery(1, 0, new Transfer(0, 5, garbled)));
         rig.submit(1, rig.reports("ais", 0, 10, 0));
@@ -107,9 +107,9 @@ class QuarantineTest {
                 forwarding(6, tracks, rig.reports("radar", POISON, 4, 0)),
                 forwarding(7, new TrackRows(), rig.reports("radar", 10, 2, 0)));
         bug = (_, argument) -> {
-            if (argument instanceof Parcel parcel
-                    && parcel.forwarded().size() > 0
-                    && parcel.forwarded().seq[0] == POISON) {
+            if (argument instanceof Handoff handoff
+                    && handoff.forwarded().size() > 0
+                    && handoff.forwarded().seq[0] == POISON) {
                 throw new ArithmeticException("planted");
             }
         };
@@ -127,7 +127,8 @@ class QuarantineTest {
                 .singleElement()
                 .satisfies(commit -> {
                     TrackRows rows = commit.tracks();
-                    // The track has no memo, so the tracker fails on it too. The three other observations are tracked.
+                    // The track has no tracker state, so the tracker fails on it too. The three other observations are
+                    // tracked.
                     int sentTrack = rows.size() - 2;
                     assertThat(IntStream.range(0, rows.size()).filter(row -> rows.status(row) == Status.ENDED))
                             .containsExactly(sentTrack, sentTrack + 1);
@@ -167,12 +168,12 @@ class QuarantineTest {
         assertThat(rig.evidence).containsOnlyKeys("transfer-1-to-0-5");
     }
 
-    /** As a tracker would make it, for a parcel whose tracks need no notes. */
+    /** As a tracker would make it, for a handoff whose tracks need no notes. */
     private static Delivery forwarding(long number, TrackRows tracks, Observations reports) {
         var detail = new ByteWriter().putByte(1);
         ObservationCodec.write(detail, reports);
         var cargo = new Cargo.Tracks(
-                new Parcel(tracks, detail.putBlob(new byte[reports.size()]).toBytes()), ShardCounters.ZERO);
+                new Handoff(tracks, detail.putBlob(new byte[reports.size()]).toBytes()), ShardCounters.ZERO);
         return new Delivery(1, number == 5 ? 0 : number - 1, new Transfer(0, number, cargo.encode()));
     }
 
@@ -276,8 +277,8 @@ class QuarantineTest {
     }
 
     private Step padded(Step step) {
-        step.parcels()
-                .put(1, new Parcel(new TrackRows(), new byte[step.lineage().size() * bytesPerRow]));
+        step.handoffs()
+                .put(1, new Handoff(new TrackRows(), new byte[step.lineage().size() * bytesPerRow]));
         return step;
     }
 }

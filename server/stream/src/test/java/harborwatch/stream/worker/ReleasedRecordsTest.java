@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The log that 0.9.0 wrote for seven ships at rest, with a record each second. The first has signalled distress. A supervisor has
  * given the second another identity, ended the third, merged the fourth into the fifth, and the sixth into the seventh, which had
- * fallen silent. So the log has every layout of that release's memo.
+ * fallen silent. So the log has every layout of that release's tracker state.
  */
 final class ReleasedRecordsTest {
     private final ShardRig rig = new ShardRig();

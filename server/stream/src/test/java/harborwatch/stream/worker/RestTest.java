@@ -8,7 +8,7 @@ import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +64,7 @@ class RestTest {
         rig.commitAppended(TERM);
 
         rig.submit(1, rig.reports("new", 0, 5, 0));
-        Parcel forwarded = Parcel.bare(new TrackRows(0), rig.reports("forwarded", 0, 2, 0));
+        Handoff forwarded = Handoff.bare(new TrackRows(0), rig.reports("forwarded", 0, 2, 0));
         byte[] cargo = new Cargo.Tracks(forwarded, ShardCounters.ZERO, List.of()).encode();
         rig.replica.receive(new Delivery(1, 0, new Transfer(0, 1, cargo)));
         for (int tick = 0; tick < 3; tick++) {

@@ -80,7 +80,7 @@ class ShortOfTimeTest {
     }
 
     @Test
-    void rowsThatComeAfterTheirDeadlineKeepNoWorkerStrained() {
+    void rowsThatComeAfterTheirDeadlineKeepNoWorkerOverloaded() {
         Feed known = rig.feed(300, 0, 3).at(300);
         rig.feed(10, 4, 1).at(10).deadline = 1;
         rig.run(15_000);

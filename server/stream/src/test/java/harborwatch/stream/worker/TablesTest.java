@@ -18,7 +18,7 @@ import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Receipt;
 import harborwatch.stream.shard.TableKeeper;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.pipeline.Tracker;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,10 +77,10 @@ final class TablesTest {
 
     @Test
     void aRowOutlivesATrackThatTheTrackerFailsOn() {
-        var withoutMemo = new TrackRows();
-        add(withoutMemo, 4_097, Status.LIVE, 0);
+        var withoutTrackerState = new TrackRows();
+        add(withoutTrackerState, 4_097, Status.LIVE, 0);
         rig.replica.onLeader(1);
-        deliver(5, withoutMemo, onTrack(1, 4_097));
+        deliver(5, withoutTrackerState, onTrack(1, 4_097));
         serve(1, 1);
 
         assertThat(rig.replica.snapshot().tables()).containsExactly(inCell(1));
@@ -195,7 +195,7 @@ final class TablesTest {
     }
 
     private void deliver(long number, TrackRows tracks, TableRow... rows) {
-        var cargo = new Cargo.Tracks(Parcel.bare(tracks, new Observations()), ShardCounters.ZERO, List.of(rows));
+        var cargo = new Cargo.Tracks(Handoff.bare(tracks, new Observations()), ShardCounters.ZERO, List.of(rows));
         rig.replica.receive(new Delivery(1, 0, new Transfer(0, number, cargo.encode())));
     }
 

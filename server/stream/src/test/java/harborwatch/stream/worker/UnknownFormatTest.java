@@ -21,7 +21,7 @@ import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.message.Message.Delivery;
 import harborwatch.stream.message.Message.Ghosts;
 import harborwatch.stream.message.Message.Receipt;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,8 +40,9 @@ final class UnknownFormatTest {
         return List.of(
                 new byte[] {99},
                 with(NEEDED, NO_IDS),
-                new Cargo.Tracks(new Parcel(new TrackRows(), new byte[] {99}), ShardCounters.ZERO).encode(),
-                new Cargo.Tracks(Parcel.bare(trackWithLaterMemo(), new Observations()), ShardCounters.ZERO).encode());
+                new Cargo.Tracks(new Handoff(new TrackRows(), new byte[] {99}), ShardCounters.ZERO).encode(),
+                new Cargo.Tracks(Handoff.bare(trackWithLaterTrackerState(), new Observations()), ShardCounters.ZERO)
+                        .encode());
     }
 
     @ParameterizedTest
@@ -63,7 +64,7 @@ final class UnknownFormatTest {
     }
 
     @Test
-    void tracksWhoseMemosAreALaterTrackersAreNotEnded() {
+    void tracksWhoseTrackerStatesAreALaterTrackersAreNotEnded() {
         var writer = new ShardRig();
         writer.replica.onLeader(1);
         writer.submit(1, writer.reports("ais", 0, 1, 0));
@@ -76,7 +77,7 @@ final class UnknownFormatTest {
                         first.position().sequence(),
                         first.logTime(),
                         ShardCounters.ZERO,
-                        trackWithLaterMemo(),
+                        trackWithLaterTrackerState(),
                         new long[0],
                         new Lineage(),
                         none,
@@ -122,10 +123,10 @@ final class UnknownFormatTest {
         assertThat(rig.evidence).isEmpty();
     }
 
-    private static TrackRows trackWithLaterMemo() {
+    private static TrackRows trackWithLaterTrackerState() {
         var tracks = new TrackRows();
         tracks.setHead(tracks.add(4_097), 12, Status.LIVE, Kind.VESSEL, 0);
-        tracks.setMemo(0, new ByteWriter().putLongs(new long[] {0, 0, 0, 15}, 4));
+        tracks.setTrackerState(0, new ByteWriter().putLongs(new long[] {0, 0, 0, 15}, 4));
         return tracks;
     }
 

@@ -3,13 +3,13 @@ package harborwatch.stream.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Verify;
-import harborwatch.model.Aside;
 import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.stream.admission.Expiries;
 import harborwatch.stream.commit.Cargo;
@@ -138,7 +138,7 @@ final class WrongClockTest {
         long measuredMs = rig.nowMs - HOUR_MS;
         for (int attempt = 0; attempt < 2; attempt++) {
             Observations late = rig.reports("satellite", 7, 1, rig.nowMs - measuredMs);
-            Aside.setLate(late, 0, rig.nowMs);
+            UntrackedReport.setLate(late, 0, rig.nowMs);
             send(late);
             runWithError(0, 120_000);
         }

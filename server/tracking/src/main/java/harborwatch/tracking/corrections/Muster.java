@@ -50,7 +50,7 @@ public final class Muster {
         dormant.wasAloneInOutage &= asked.length == 0;
         if (roll.hasNews) {
             roll.hasNews = false;
-            dormant.memoIsDue();
+            dormant.trackerStateIsDue();
             changes.touch(dormant);
         }
         if (Arrays.stream(asked).allMatch(roll.shards::contains)

@@ -60,7 +60,7 @@ public final class Sweep {
         return track.hasIdentity() && !track.isFlying() ? LARGEST_TRANSPONDER_REACH_M : LARGEST_REACH_M;
     }
 
-    /** The most that {@code TrackIndex} lets the track of a row reach after some seconds. Only its memo has its speed's error. */
+    /** The most that {@code TrackIndex} lets the track of a row reach after some seconds. Only its tracker state has its speed's error. */
     public static double mostReachM(TrackRows rows, int row, double speedMps, double seconds) {
         boolean isShip = speedMps < Motion.FASTEST_VESSEL_MPS;
         double errMps = rows.isOnScreen(row)

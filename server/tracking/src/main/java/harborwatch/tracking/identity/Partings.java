@@ -184,7 +184,7 @@ public final class Partings {
         ship.leanOnScans();
         ship.transponder.lostEcho = null;
         ship.transponder.isParted = ship.transponder.wasLedAway = true;
-        ship.memoIsDue();
+        ship.trackerStateIsDue();
     }
 
     /** A long ship's plots lie far from its antenna too. */

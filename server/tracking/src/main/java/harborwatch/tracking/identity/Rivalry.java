@@ -290,7 +290,7 @@ public final class Rivalry {
         } else if (credit != Credit.SOUND && track.isLive()) {
             track.isUnconfirmed = true;
         }
-        track.memoIsDue();
+        track.trackerStateIsDue();
         changes.touch(track);
     }
 

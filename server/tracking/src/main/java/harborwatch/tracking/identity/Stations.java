@@ -87,7 +87,7 @@ public final class Stations {
     public void leaveCountWith(Track taker) {
         if (inHand != null && !taker.isGhost()) {
             taker.transponder.rounds = inHand;
-            taker.memoIsDue();
+            taker.trackerStateIsDue();
         }
         inHand = null;
     }

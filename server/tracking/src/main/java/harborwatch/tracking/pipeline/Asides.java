@@ -1,9 +1,9 @@
 package harborwatch.tracking.pipeline;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.UntrackedReport;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Lists each {@link Aside} on a tentative track of its own, so that it is in the lineage once, like every saved report. That track
+ * Lists each {@link UntrackedReport} on a tentative track of its own, so that it is in the lineage once, like every saved report. That track
  * is started after a step's other reports and ended before the next step's, so it never takes one.
  */
 final class Asides {
@@ -35,12 +35,12 @@ final class Asides {
 
     /** Returns the other reports. */
     Observations takeFrom(Observations batch) {
-        if (!Aside.isAnyIn(batch)) {
+        if (!UntrackedReport.isAnyIn(batch)) {
             return batch;
         }
         var others = new Observations(batch.size());
         for (int row = 0; row < batch.size(); row++) {
-            (Aside.is(batch, row) ? waiting : others).add(batch, row);
+            (UntrackedReport.is(batch, row) ? waiting : others).add(batch, row);
         }
         return others;
     }

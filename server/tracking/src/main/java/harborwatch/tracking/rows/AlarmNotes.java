@@ -3,11 +3,11 @@ package harborwatch.tracking.rows;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
-import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
 /** Of a track that is or just was in distress: whether it has company, and the time of its last signal. */
-final class AlarmNotes implements MemoPiece {
+final class AlarmNotes implements StatePiece {
     /** A track that calls alone have named may take a further call for this long. */
     private static final long KEPT_MS = Observations.MOST_SIGNAL_AGE_MS + 60_000;
 

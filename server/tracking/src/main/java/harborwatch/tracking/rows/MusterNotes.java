@@ -2,13 +2,13 @@ package harborwatch.tracking.rows;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.tracking.track.MemoPiece;
 import harborwatch.tracking.track.Rival;
 import harborwatch.tracking.track.Roll;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
 /** The {@link Roll} of an ended boat that is being sought. */
-public final class MusterNotes implements MemoPiece {
+public final class MusterNotes implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         Roll roll = track.removal == null ? null : track.removal.roll;

@@ -5,9 +5,9 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Sections;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Acquaintance;
-import harborwatch.tracking.track.MemoPiece;
 import harborwatch.tracking.track.Rounds;
 import harborwatch.tracking.track.Sight;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.TrailPace;
 import harborwatch.tracking.track.Wake;
@@ -15,23 +15,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The {@link MemoPiece}s of a row's memo or of its notes, as {@link Sections}. A tag is stored, so it is never used for anything
+ * The {@link StatePiece}s of a row's tracker state or of its notes, as {@link Sections}. A tag is stored, so it is never used for anything
  * else. A piece that the release before can do without takes an optional tag.
  */
 final class Pieces {
-    private record Tagged(int tag, MemoPiece piece) {}
+    private record Tagged(int tag, StatePiece piece) {}
 
     private final List<Tagged> pieces = new ArrayList<>();
     private long knownTags;
 
     /** What changes with most updates. It follows the part that {@link RowCodec} writes. */
-    static Pieces ofMemo(Tracks tracks) {
+    static Pieces ofTrackerState(Tracks tracks) {
         return new Pieces()
-                .with(9, new TrailPace.Memo())
+                .with(9, new TrailPace.TrackerState())
                 .with(10, new Standing(tracks.clock))
-                .with(11, tracks.detections.memo(tracks.sensors))
-                .with(29, new HullMemo())
-                .with(30, new Sight.Memo());
+                .with(11, tracks.detections.trackerState(tracks.sensors))
+                .with(29, new HullState())
+                .with(30, new Sight.TrackerState());
     }
 
     /** What seldom changes, and is written only then. */
@@ -48,7 +48,7 @@ final class Pieces {
                 .with(90, new Acquaintance.Notes());
     }
 
-    private Pieces with(int tag, MemoPiece piece) {
+    private Pieces with(int tag, StatePiece piece) {
         pieces.add(new Tagged(tag, piece));
         knownTags |= tag < Sections.FIRST_OPTIONAL ? 1L << tag : 0;
         return this;

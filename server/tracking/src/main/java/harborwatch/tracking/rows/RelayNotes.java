@@ -4,11 +4,11 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Kind;
 import harborwatch.tracking.evidence.NamelessRelays;
-import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
 /** Which sensor has lately repeated a nameless track's messages. Whoever gets the row has never heard those. */
-public record RelayNotes(NamelessRelays relays) implements MemoPiece {
+public record RelayNotes(NamelessRelays relays) implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         if (track.kind == Kind.VESSEL && track.transponder.relayedMs != 0) {

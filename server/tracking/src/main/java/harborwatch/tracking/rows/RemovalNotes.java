@@ -3,12 +3,12 @@ package harborwatch.tracking.rows;
 import com.google.common.base.Strings;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.tracking.track.MemoPiece;
 import harborwatch.tracking.track.Removal;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
 /** What the row's columns do not say of a {@link Removal}: the survivor's shard, and then any first gap to it and any label. */
-final class RemovalNotes implements MemoPiece {
+final class RemovalNotes implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         Removal removal = track.removal;

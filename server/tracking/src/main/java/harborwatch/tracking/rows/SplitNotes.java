@@ -5,12 +5,12 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.LostEcho;
-import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 
 /** What tells that a track was once one with another: its second identity, and its {@link LostEcho}. */
-public final class SplitNotes implements MemoPiece {
+public final class SplitNotes implements StatePiece {
     private static final int HAS_PARTNER = 1;
     private static final int HAS_LOST_ECHO = 1 << 1;
     private static final int ECHO_WAS_LIVE = 1 << 2;

@@ -7,17 +7,17 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Conditions;
 import harborwatch.tracking.track.Fields;
 import harborwatch.tracking.track.Leap;
-import harborwatch.tracking.track.MemoPiece;
 import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.Passage;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Vitals;
 
 /**
- * What the rules that show, doubt and merge tracks have gathered of one. A memo can be seconds older than its row, but only
+ * What the rules that show, doubt and merge tracks have gathered of one. A tracker state can be seconds older than its row, but only
  * for a track that has gone on as before. So its times count from the track's own, and move on with that.
  */
-final class Standing implements MemoPiece {
+final class Standing implements StatePiece {
     private static final long DOUBT_MS = 3_000;
     /** A power of two, so that scaling by it is exact. */
     private static final float TICK_MS = 16;
@@ -43,7 +43,7 @@ final class Standing implements MemoPiece {
     public void read(Track track, ByteReader in) {
         boolean isKept = in.remaining() > 0;
         long writtenMs = Math.min(track.timeMs + (isKept ? in.getSignedVarint() : 0), clock.nowMs());
-        // Its parcel may have been on its way through an outage.
+        // Its handoff may have been on its way through an outage.
         track.downtimeMs = Math.max(isKept ? in.getVarint() : 0, clock.outageSince(writtenMs));
         long thenAwakeMs = clock.awakeAt(writtenMs);
         fields.beginReading(in, thenAwakeMs);

@@ -5,7 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.track.Course;
-import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import harborwatch.tracking.track.Transponder.Credit;
@@ -14,7 +14,7 @@ import harborwatch.tracking.track.Transponder.Credit;
  * A track's {@link Transponder}, or for a nameless track the claim that a fix has on it. It changes only with a fix, so it
  * is in the notes. Other places and times are written as differences from the last fix.
  */
-public final class TransponderNotes implements MemoPiece {
+public final class TransponderNotes implements StatePiece {
     private static final Credit[] CREDITS = Credit.values();
 
     // The lowest bits hold the credit.
@@ -65,7 +65,7 @@ public final class TransponderNotes implements MemoPiece {
         }
     }
 
-    /** A row from before 0.10.0 has none of this, and is left with what its memo tells. */
+    /** A row from before 0.10.0 has none of this, and is left with what its tracker state tells. */
     @Override
     public void read(Track track, ByteReader in) {
         boolean isKept = in.remaining() > 0;

@@ -45,7 +45,7 @@ public record Acquaintance(long id, long identity, Proof proof, int firstM) {
                         .anyMatch(known -> known.identity == identity && known.proof == Proof.TWO);
     }
 
-    public static final class Notes implements MemoPiece {
+    public static final class Notes implements StatePiece {
         private static final Proof[] PROOFS = Proof.values();
 
         @Override

@@ -16,16 +16,16 @@ public abstract sealed class Publication extends Vitals permits Fitting {
 
     public boolean isUnwritten;
 
-    /** A hash of what decides on a new memo, plus the version, as of the last change. */
-    public long memoStamp;
+    /** A hash of what decides on a new tracker state, plus the version, as of the last change. */
+    public long trackerStateStamp;
 
     /** The notes that its shard's table has under the id {@code notesId}. */
     public byte[] notes = NO_NOTES;
 
     public long notesId;
 
-    /** The low bits of its time when its memo was last written, and when its notes were last compared. */
-    public int memoMs;
+    /** The low bits of its time when its tracker state was last written, and when its notes were last compared. */
+    public int trackerStateMs;
 
     public int notesMs;
 
@@ -75,9 +75,9 @@ public abstract sealed class Publication extends Vitals permits Fitting {
         super(slot);
     }
 
-    /** Its next row gets a memo, and its notes if they have changed. Else that can take sixteen seconds, and four. */
-    public final void memoIsDue() {
-        memoStamp = 0;
+    /** Its next row gets a tracker state, and its notes if they have changed. Else that can take sixteen seconds, and four. */
+    public final void trackerStateIsDue() {
+        trackerStateStamp = 0;
     }
 
     /** Reads a field of each cache line up to here. The JVM lays a class's out by size, and in order within a size. */

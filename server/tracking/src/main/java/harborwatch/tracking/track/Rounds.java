@@ -41,7 +41,7 @@ public final class Rounds {
     }
 
     /** How a row keeps them. */
-    public static final class Notes implements MemoPiece {
+    public static final class Notes implements StatePiece {
         @Override
         public void write(Track track, ByteWriter out) {
             Rounds kept = track.transponder.rounds;

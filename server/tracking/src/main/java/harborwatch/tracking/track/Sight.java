@@ -46,7 +46,7 @@ public final class Sight {
     }
 
     /** It moves on with its track, so it is kept by how it differs from that. Only a named track needs the plot itself. */
-    public static final class Memo implements MemoPiece {
+    public static final class TrackerState implements StatePiece {
         private final Fields fields = new Fields();
 
         @Override

@@ -17,7 +17,7 @@ public final class TrailPace {
     private long resumedMs = Long.MIN_VALUE;
 
     /** How long before the track's time the point was, if that is too short for another. */
-    public static final class Memo implements MemoPiece {
+    public static final class TrackerState implements StatePiece {
         @Override
         public void write(Track track, ByteWriter out) {
             long ageMs = track.timeMs - track.trailPace.pointMs;

@@ -34,7 +34,7 @@ public final class Wake {
     }
 
     /** It changes only when the casualty turns. */
-    public static final class Notes implements MemoPiece {
+    public static final class Notes implements StatePiece {
         @Override
         public void write(Track track, ByteWriter out) {
             if (track.wake != null) {

@@ -64,7 +64,7 @@ public final class ZoneCost {
             simulation.advanceTo(nowMs, packet -> reports.addAll(packet.rows()), _ -> {});
             tracker.observe(reports, nowMs);
             Step step = tracker.finishStep(nowMs);
-            updates.add(new Update(step.changes().withoutMemos(), List.copyOf(step.successions()), nowMs));
+            updates.add(new Update(step.changes().withoutTrackerStates(), List.copyOf(step.successions()), nowMs));
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
-/** Several trackers in one thread, wired as a cluster wires them: by cell, with parcels and ghosts that take time. */
+/** Several trackers in one thread, wired as a cluster wires them: by cell, with handoffs and ghosts that take time. */
 public final class TrackerGroup {
     private static final long TRANSIT_MS = 60;
 
@@ -127,10 +127,10 @@ public final class TrackerGroup {
             admitted.clear();
             committed.apply(step.changes());
             sensorModels = step.sensorModels().length > 0 ? step.sensorModels() : sensorModels;
-            step.parcels().forEach((to, parcel) -> {
-                IntStream.range(0, parcel.tracks().size())
-                        .forEach(row -> committed.remove(parcel.tracks().id(row)));
-                send(nowMs, atMs -> members.get(to).tracker.acceptParcel(number, parcel, atMs));
+            step.handoffs().forEach((to, handoff) -> {
+                IntStream.range(0, handoff.tracks().size())
+                        .forEach(row -> committed.remove(handoff.tracks().id(row)));
+                send(nowMs, atMs -> members.get(to).tracker.acceptHandoff(number, handoff, atMs));
             });
             step.ghosts()
                     .forEach((to, ghosts) ->

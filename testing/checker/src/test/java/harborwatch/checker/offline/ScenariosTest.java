@@ -242,7 +242,7 @@ class ScenariosTest {
                         + step.changes().id(row)
                         + step.changes().latE7(row)
                         + step.changes().mergedInto(row)
-                        + Arrays.hashCode(step.changes().memo(row).getRest()));
+                        + Arrays.hashCode(step.changes().trackerState(row).getRest()));
             }
         });
         return digest.get();

@@ -236,7 +236,7 @@ class CalmLogTest {
         assertThat(log.leader()).isNull();
         assertThat(Objects.requireNonNull(log.server(2).status()).waitingFor()).contains("must hear from nodes [1]");
 
-        log.server(2).tell(Raft::vouch);
+        log.server(2).tell(Raft::recoverUnsafely);
         assertThat(log.runUntil(() -> log.leader() != null, 1000)).isTrue();
     }
 
@@ -380,7 +380,7 @@ class CalmLogTest {
             IntStream.rangeClosed(1, 3).forEach(node -> log.server(node).cutPower());
             for (Server server : List.of(log.server(1), log.server(2))) {
                 server.start();
-                server.tell(Raft::vouch);
+                server.tell(Raft::recoverUnsafely);
             }
             log.scheduler.runFor(3000);
         });
@@ -396,7 +396,7 @@ class CalmLogTest {
         log.server(1).cutPower();
         log.server(1).setDisk(new Disk());
         log.server(1).start();
-        log.server(1).tell(Raft::vouch);
+        log.server(1).tell(Raft::recoverUnsafely);
         assertThat(log.runUntil(() -> log.leader() != null, 5000)).isTrue();
     }
 
@@ -429,7 +429,7 @@ class CalmLogTest {
             server.setDisk(old.copy());
             log.network.cut(server.node, 1, false);
             server.start();
-            server.tell(Raft::vouch);
+            server.tell(Raft::recoverUnsafely);
         }
         log.scheduler.runFor(3000);
         log.forgetWhatWasApplied();

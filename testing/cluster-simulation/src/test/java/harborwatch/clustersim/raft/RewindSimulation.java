@@ -152,7 +152,7 @@ public final class RewindSimulation {
         log.scheduler.runFor(RESTORING_MS);
         for (Server server : rest) {
             boot(server);
-            server.tell(Raft::vouch);
+            server.tell(Raft::recoverUnsafely);
         }
         await(() -> !served.equals(LogEnd.EMPTY));
         strays.forEach(Server::resume);
@@ -221,14 +221,14 @@ public final class RewindSimulation {
                 .filter(server -> log.invariants.isInLog(served, diskOf(server).end()))
                 .toList();
         if (holders.stream().anyMatch(Server::isOpen) && hasVouched) {
-            rest.forEach(server -> server.tell(Raft::vouch));
+            rest.forEach(server -> server.tell(Raft::recoverUnsafely));
         } else if (2
                         * holders.stream()
                                 .filter(server -> diskOf(server).isSound())
                                 .count()
                 <= members().size()) {
             hasVouched = true;
-            holders.forEach(server -> server.tell(Raft::vouch));
+            holders.forEach(server -> server.tell(Raft::recoverUnsafely));
         }
     }
 

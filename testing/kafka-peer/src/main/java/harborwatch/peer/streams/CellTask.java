@@ -4,7 +4,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Observations;
 import harborwatch.model.UpdateFrame;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tracking;
@@ -109,7 +109,7 @@ final class CellTask {
         for (long key = 0; key < waitingCount; key++) {
             switch (Input.of(waiting.delete(key))) {
                 case Input.Reports(Observations rows) -> repeats.copyNew(rows, admitted);
-                case Input.Handoff(int from, Parcel parcel) -> tracker.acceptParcel(from, parcel, nowMs);
+                case Input.Transfer(int from, Handoff handoff) -> tracker.acceptHandoff(from, handoff, nowMs);
                 case Input.Ghosts(int from, byte[] ghosts) -> tracker.acceptGhosts(from, ghosts, nowMs);
             }
         }
@@ -118,7 +118,7 @@ final class CellTask {
         tracker.observe(admitted, nowMs);
         Step step = tracker.finishStep(nowMs);
 
-        step.parcels().forEach((to, parcel) -> tell(to, new Input.Handoff(partition, parcel), nowMs));
+        step.handoffs().forEach((to, handoff) -> tell(to, new Input.Transfer(partition, handoff), nowMs));
         step.ghosts().forEach((to, ghosts) -> tell(to, new Input.Ghosts(partition, ghosts), nowMs));
         byte[] updates =
                 new UpdateFrame.Updates(partition, 0, step.changes(), step.lineage()).toBytes(UpdateFrame.FIXED_ROWS);

@@ -5,7 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 
 /** The value of a record that a task reads. Each holds many rows, because Kafka's cost is mostly per record. */
 public sealed interface Input {
@@ -15,7 +15,7 @@ public sealed interface Input {
         private static final int TAG = 1;
     }
 
-    record Handoff(int from, Parcel parcel) implements Input {
+    record Transfer(int from, Handoff handoff) implements Input {
         private static final int TAG = 2;
     }
 
@@ -28,9 +28,9 @@ public sealed interface Input {
         ByteWriter out = scratch.putByte(VERSION);
         switch (this) {
             case Reports(Observations rows) -> ObservationCodec.write(out.putByte(Reports.TAG), rows);
-            case Handoff(int from, Parcel parcel) -> {
-                parcel.tracks().writeWhole(out.putByte(Handoff.TAG).putVarint(from));
-                out.putBlob(parcel.detail());
+            case Transfer(int from, Handoff handoff) -> {
+                handoff.tracks().writeWhole(out.putByte(Transfer.TAG).putVarint(from));
+                out.putBlob(handoff.detail());
             }
             case Ghosts(int from, byte[] ghosts) ->
                 out.putByte(Ghosts.TAG).putVarint(from).putBlob(ghosts);
@@ -42,7 +42,7 @@ public sealed interface Input {
         var in = new ByteReader(bytes).expectVersion("an input record", VERSION);
         return switch (in.getByte()) {
             case Reports.TAG -> new Reports(ObservationCodec.read(in));
-            case Handoff.TAG -> new Handoff(in.getVarintAsInt(), new Parcel(TrackRows.readWhole(in), in.getBlob()));
+            case Transfer.TAG -> new Transfer(in.getVarintAsInt(), new Handoff(TrackRows.readWhole(in), in.getBlob()));
             default -> new Ghosts(in.getVarintAsInt(), in.getBlob());
         };
     }

@@ -59,9 +59,9 @@ final class TrackStore {
     /** Each step's time is later than the last. */
     void save(Step step, long timeMs) {
         var released = new LongArrayList();
-        step.parcels().values().forEach(parcel -> {
-            for (int row = 0; row < parcel.tracks().size(); row++) {
-                released.add(parcel.tracks().id(row));
+        step.handoffs().values().forEach(handoff -> {
+            for (int row = 0; row < handoff.tracks().size(); row++) {
+                released.add(handoff.tracks().id(row));
             }
         });
         apply(step.changes(), released);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The main job as a Kafka Streams application. A record's key is the partition that its cell belongs to. */
 public final class TrackingApp {
     public static final String OBSERVATIONS = "observations";
-    /** Parcels and ghosts between tasks. On the input topic, their open transactions would hold observations back. */
+    /** Handoffs and ghosts between tasks. On the input topic, their open transactions would hold observations back. */
     public static final String HANDOFFS = "handoffs";
 
     public static final String UPDATES = "updates";

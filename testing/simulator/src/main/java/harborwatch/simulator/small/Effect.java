@@ -7,7 +7,7 @@ import static harborwatch.simulator.small.Invariant.SIZE;
 
 import java.util.Locale;
 
-/** Something that real traffic or sensors do. Each has a chance of befalling whatever it can, and strains one invariant. */
+/** Something that real traffic or sensors do. Each has a chance of befalling whatever it can, and overloads one invariant. */
 public enum Effect {
     TURNS(0.6, SHOWN),
     SPEED_CHANGES(0.4, SHOWN),

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * alert for it, the two are merged later. If it has a namesake, it is told of the call by letter. A cancellation waits for it,
  * since it may be that namesake's.
  */
-final class Errand {
+final class CommandDispatch {
     private static final long DEADLINE_MS = 4_500;
     private static final long TAKEOVER_MS = 2_500;
 
@@ -60,7 +60,7 @@ final class Errand {
     private final CompletableFuture<AlertOutcome> result = new CompletableFuture<>();
     private final CompletableFuture<Void> impatient;
 
-    private Errand(Enquiries enquiries, Directory directory) {
+    private CommandDispatch(Enquiries enquiries, Directory directory) {
         this.enquiries = enquiries;
         this.directory = directory;
         impatient = after(TAKEOVER_MS);
@@ -70,18 +70,18 @@ final class Errand {
         if (command.level() > directory.level().get()) {
             return done(AlertOutcome.of(Result.NOT_YET));
         }
-        var errand = new Errand(enquiries, directory);
-        CompletableFuture<AlertOutcome> result = errand.result;
-        var _ = errand.after(DEADLINE_MS)
+        var dispatch = new CommandDispatch(enquiries, directory);
+        CompletableFuture<AlertOutcome> result = dispatch.result;
+        var _ = dispatch.after(DEADLINE_MS)
                 .thenRun(() -> result.completeExceptionally(
                         new UnavailableException("a shard that may have this alert gave no answer in time")));
         CompletableFuture<AlertOutcome> outcome = switch (command) {
-            case Hear hear -> errand.publish(hear);
-            case Act act -> errand.act(act);
-            case Restore restore -> errand.restore(restore);
-            case AlertCommand.Heed _, AlertCommand.Remember _ -> errand.everywhere(command);
-            case Recall recall -> errand.recall(recall);
-            case DeadSensors _, AlertCommand.ArchiveTrouble _ -> errand.at(HOME_OF_SENSORS, command);
+            case Hear hear -> dispatch.publish(hear);
+            case Act act -> dispatch.act(act);
+            case Restore restore -> dispatch.restore(restore);
+            case AlertCommand.Heed _, AlertCommand.Remember _ -> dispatch.everywhere(command);
+            case Recall recall -> dispatch.recall(recall);
+            case DeadSensors _, AlertCommand.ArchiveTrouble _ -> dispatch.at(HOME_OF_SENSORS, command);
         };
         var _ = outcome.whenComplete((done, failure) -> {
             var _ = failure == null ? result.complete(done) : result.completeExceptionally(failure);

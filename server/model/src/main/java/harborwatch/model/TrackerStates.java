@@ -4,15 +4,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memos and notes of {@link TrackRows}. Memos are replaced all the time, so they lie in one array, where they give the
+ * The tracker states and notes of {@link TrackRows}. Tracker states are replaced all the time, so they lie in one array, where they give the
  * collector no work. Notes are immutable and shared. A table that has neither pays nothing.
  */
-final class Memos {
+final class TrackerStates {
     private static final long[] NO_PLACES = {};
     private static final byte[] NO_BYTES = {};
     private static final byte[][] NO_NOTES = {};
 
-    /** By row: where its memo starts, and below that its length. */
+    /** By row: where its tracker state starts, and below that its length. */
     private long[] places = NO_PLACES;
 
     private byte[] bytes = NO_BYTES;
@@ -52,7 +52,7 @@ final class Memos {
     }
 
     /** Takes what the other row has, and keeps the rest. */
-    void update(int row, Memos source, int sourceRow) {
+    void update(int row, TrackerStates source, int sourceRow) {
         if (source.has(sourceRow)) {
             set(row, source.bytes, source.start(sourceRow), source.length(sourceRow));
         }
@@ -63,7 +63,7 @@ final class Memos {
     }
 
     /** Takes from the other row only what this one lacks. */
-    void complete(int row, Memos source, int sourceRow) {
+    void complete(int row, TrackerStates source, int sourceRow) {
         if (!has(row) && source.has(sourceRow)) {
             set(row, source.bytes, source.start(sourceRow), source.length(sourceRow));
         }
@@ -88,8 +88,8 @@ final class Memos {
         used = 0;
     }
 
-    Memos copy(int rows) {
-        var copy = new Memos();
+    TrackerStates copy(int rows) {
+        var copy = new TrackerStates();
         copy.places = Arrays.copyOf(places, Math.min(rows, places.length));
         copy.bytes = Arrays.copyOf(bytes, used);
         copy.used = used;
@@ -97,8 +97,8 @@ final class Memos {
         return copy;
     }
 
-    /** For each 64 rows, a mask of those that have a memo, and each memo with its length. */
-    void writeMemos(ByteWriter out, int rows) {
+    /** For each 64 rows, a mask of those that have a tracker state, and each tracker state with its length. */
+    void writeTrackerStates(ByteWriter out, int rows) {
         for (int from = 0; from < rows && used > 0; from += Long.SIZE) {
             long mask = 0;
             for (int i = 0; i < Math.min(Long.SIZE, rows - from); i++) {
@@ -122,13 +122,13 @@ final class Memos {
     }
 
     /** Reads those of the rows whose bits are set, from {@code firstWord} on. */
-    void read(ByteReader memos, ByteReader changedNotes, long[] wanted, int firstWord) {
-        for (int word = 0; memos.remaining() > 0; word++) {
-            for (long left = memos.getLong(); left != 0; left &= left - 1) {
-                int length = memos.getCount();
-                int from = memos.skip(length);
+    void read(ByteReader trackerStates, ByteReader changedNotes, long[] wanted, int firstWord) {
+        for (int word = 0; trackerStates.remaining() > 0; word++) {
+            for (long left = trackerStates.getLong(); left != 0; left &= left - 1) {
+                int length = trackerStates.getCount();
+                int from = trackerStates.skip(length);
                 if ((wanted[firstWord + word] & Long.lowestOneBit(left)) != 0) {
-                    set(word * Long.SIZE + Long.numberOfTrailingZeros(left), memos.array(), from, length);
+                    set(word * Long.SIZE + Long.numberOfTrailingZeros(left), trackerStates.array(), from, length);
                 }
             }
         }
@@ -140,13 +140,13 @@ final class Memos {
         }
     }
 
-    /** Sets the bits of the rows that have a memo. */
-    static void markMemos(ByteReader memos, long[] bits, int firstWord) {
-        for (int word = firstWord; memos.remaining() > 0; word++) {
-            long present = memos.getLong();
+    /** Sets the bits of the rows that have a tracker state. */
+    static void markTrackerStates(ByteReader trackerStates, long[] bits, int firstWord) {
+        for (int word = firstWord; trackerStates.remaining() > 0; word++) {
+            long present = trackerStates.getLong();
             bits[word] |= present;
             for (int left = Long.bitCount(present); left > 0; left--) {
-                memos.skip(memos.getCount());
+                trackerStates.skip(trackerStates.getCount());
             }
         }
     }
@@ -175,7 +175,7 @@ final class Memos {
         return used - length;
     }
 
-    /** Into a new array, so that a memo can be copied from the old one meanwhile. */
+    /** Into a new array, so that a tracker state can be copied from the old one meanwhile. */
     private void compact(int room) {
         long live = room;
         for (long place : places) {

@@ -2,6 +2,7 @@ package harborwatch.services.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
@@ -9,7 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Table;
-import harborwatch.history.archive.DeedShelf;
+import harborwatch.history.archive.AuditShelf;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Levels;
@@ -47,19 +48,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The deeds that the cluster has: the newest in the controller's registry, and the rest in the archive. With no archive, or none
+ * The audit events that the cluster has: the newest in the controller's registry, and the rest in the archive. With no archive, or none
  * that answers, the oldest go to the {@link Overflow} once the registry's share is full. Thread-safe, and no call blocks.
  */
-public final class SavedDeeds {
+public final class AuditStore {
     static final int MOST_CHARS = 2 << 20;
 
-    private static final Logger LOG = LoggerFactory.getLogger(SavedDeeds.class);
+    private static final Logger LOG = LoggerFactory.getLogger(AuditStore.class);
     private static final String TABLE = "audit";
-    /** Its one row has the time of the newest deed that was dropped. */
+    /** Its one row has the time of the newest audit event that was dropped. */
     private static final String DROPPED = "audit-dropped";
     /** By the number of each day that the archive should have, a {@link Shelved}. */
     private static final String SHELVED = "audit-days";
-    /** A deed that has no status after so long may never get one. */
+    /** An audit event that has no status after so long may never get one. */
     private static final long ANSWERED_WITHIN_MS = 60_000;
 
     private static final long EXPIRE_EVERY_MS = 3_600_000;
@@ -68,10 +69,10 @@ public final class SavedDeeds {
     private static final int MOST_IN_A_PAGE = 10_000;
     private static final int MOST_BUNDLES_OF_A_TABLE = 40;
 
-    /** Only older deeds give way to their doer's new ones. */
+    /** Only older audit events give way to their doer's new ones. */
     private static final Duration KEPT_AT_LEAST = Duration.ofDays(7);
 
-    /** Whoever has so much among the deeds that overflow together pays for their room. */
+    /** Whoever has so much among the audit events that overflow together pays for their room. */
     private static final int CHARS_OF_A_PAYER = MOST_CHARS / 32;
 
     private static final Pattern ANSWER = Pattern.compile("\"action\":\"(acknowledge|close)\"");
@@ -79,13 +80,15 @@ public final class SavedDeeds {
     private static final Executor WAITING = Executors.newVirtualThreadPerTaskExecutor();
 
     public record Page(
-            List<Deed> deeds, @Nullable Long next, @Nullable Long droppedUntil) {}
+            @JsonProperty("deeds") List<AuditEvent> auditEvents,
+            @Nullable Long next,
+            @Nullable Long droppedUntil) {}
 
-    /** How many objects a day has been given, and the time of its newest deed. */
+    /** How many objects a day has been given, and the time of its newest audit event. */
     private record Shelved(int objects, long until) {}
 
     private final Registry registry;
-    private final Optional<DeedShelf> archive;
+    private final Optional<AuditShelf> archive;
     private final Overflow overflow;
     private final IntSupplier level;
     private final Supplier<Optional<List<Extent>>> holds;
@@ -95,9 +98,9 @@ public final class SavedDeeds {
     private final AtomicLong expiredInHour = new AtomicLong();
 
     /** {@code holds} may block, and gives nothing if they cannot be known now. */
-    public SavedDeeds(
+    public AuditStore(
             Registry registry,
-            Optional<DeedShelf> archive,
+            Optional<AuditShelf> archive,
             Overflow overflow,
             IntSupplier level,
             Supplier<Optional<List<Extent>>> holds,
@@ -115,10 +118,10 @@ public final class SavedDeeds {
         return makeRoom().thenCompose(_ -> registry.update(TABLE, rows, Set.of()));
     }
 
-    /** Throws if this doer's recent deeds have filled their room, since the only other way is to lose some. */
-    public void checkRoomFor(Deed deed) {
-        int rooms = isUrgent(deed) ? 2 : 1;
-        if (!overflow.surplus(Bundle.Kind.DEEDS, Bundle.payerNamed(deed.name()), rooms).stream()
+    /** Throws if this doer's recent audit events have filled their room, since the only other way is to lose some. */
+    public void checkRoomFor(AuditEvent auditEvent) {
+        int rooms = isUrgent(auditEvent) ? 2 : 1;
+        if (!overflow.surplus(Bundle.Kind.DEEDS, Bundle.payerNamed(auditEvent.name()), rooms).stream()
                 .allMatch(this::mayGo)) {
             throw new ApiException(
                     429,
@@ -127,22 +130,23 @@ public final class SavedDeeds {
         }
     }
 
-    /** What an officer needs in order to answer an alarm has room that no other deed can take. */
-    private static boolean isUrgent(Deed deed) {
-        return deed.request().startsWith("POST /v1/sign-in")
-                || (deed.request().startsWith("POST /v1/alerts")
-                        && ANSWER.matcher(Strings.nullToEmpty(deed.body())).find());
+    /** What an officer needs in order to answer an alarm has room that no other audit event can take. */
+    private static boolean isUrgent(AuditEvent auditEvent) {
+        return auditEvent.request().startsWith("POST /v1/sign-in")
+                || (auditEvent.request().startsWith("POST /v1/alerts")
+                        && ANSWER.matcher(Strings.nullToEmpty(auditEvent.body()))
+                                .find());
     }
 
     public CompletableFuture<Page> read(Period span) {
         return read(span, _ -> true);
     }
 
-    public CompletableFuture<Page> read(Period span, Predicate<Deed> isWanted) {
+    public CompletableFuture<Page> read(Period span, Predicate<AuditEvent> isWanted) {
         return registry.sync().thenApplyAsync(_ -> pageOf(span, isWanted), WAITING);
     }
 
-    /** Moves deeds to the archive, and lets the oldest expire there. */
+    /** Moves audit events to the archive, and lets the oldest expire there. */
     public CompletableFuture<Void> tidy() {
         return shelve().thenRunAsync(
                         () -> archive.ifPresent(shelf -> {
@@ -152,13 +156,13 @@ public final class SavedDeeds {
                         WAITING);
     }
 
-    /** Deeds leave one place only once they are in the next, so the places are read in that order. */
-    private Page pageOf(Period span, Predicate<Deed> isWanted) {
-        var byId = new TreeMap<String, Deed>();
+    /** Audit events leave one place only once they are in the next, so the places are read in that order. */
+    private Page pageOf(Period span, Predicate<AuditEvent> isWanted) {
+        var byId = new TreeMap<String, AuditEvent>();
         Consumer<String> take = row -> {
-            Deed deed = deedIn(row);
-            if (span.contains(deed.time()) && isWanted.test(deed)) {
-                byId.merge(deed.id(), deed, (one, other) -> one.status() == null ? other : one);
+            AuditEvent auditEvent = auditEventIn(row);
+            if (span.contains(auditEvent.time()) && isWanted.test(auditEvent)) {
+                byId.merge(auditEvent.id(), auditEvent, (one, other) -> one.status() == null ? other : one);
             }
             if (byId.size() > MOST_IN_A_PAGE + 1) {
                 byId.pollLastEntry();
@@ -181,10 +185,10 @@ public final class SavedDeeds {
         Map<String, String> shelved = registry.table(SHELVED);
         Multiset<Long> found =
                 archive.map(shelf -> shelf.read(span.from(), end, take)).orElseGet(HashMultiset::create);
-        long lastDay = DeedShelf.dayOf(end.getAsLong());
+        long lastDay = AuditShelf.dayOf(end.getAsLong());
         Long next =
                 byId.size() > MOST_IN_A_PAGE ? byId.pollLastEntry().getValue().time() : null;
-        long missingUntil = LongStream.rangeClosed(DeedShelf.dayOf(span.from()), lastDay)
+        long missingUntil = LongStream.rangeClosed(AuditShelf.dayOf(span.from()), lastDay)
                 .filter(day -> found.count(day) < shelvedOn(day, shelved).objects)
                 .map(day -> shelvedOn(day, shelved).until)
                 .reduce(Math.max(lostUntil, droppedUntil(registry)), Math::max);
@@ -196,11 +200,11 @@ public final class SavedDeeds {
         return row == null ? new Shelved(0, 0) : Json.MAPPER.readValue(row, Shelved.class);
     }
 
-    /** The archive is given deeds long before the share is full, so that a new one seldom waits for it. */
+    /** The archive is given audit events long before the share is full, so that a new one seldom waits for it. */
     private CompletableFuture<Void> makeRoom() {
         CompletableFuture<Void> shelved =
                 archive.isPresent() && chars() > MOST_CHARS / 4 ? shelve() : CompletableFuture.allOf();
-        // If the archive has made room, others may have taken that already. The next deed then waits in turn.
+        // If the archive has made room, others may have taken that already. The next audit event then waits in turn.
         return chars() <= MOST_CHARS || Math.abs(clock.millis() - spillFailedMs) < SPILL_AGAIN_MS
                 ? CompletableFuture.allOf()
                 : shelved.copy()
@@ -228,7 +232,7 @@ public final class SavedDeeds {
         }
         var byPayer = new HashMap<String, List<String>>();
         oldest.values().stream()
-                .collect(Collectors.groupingBy(row -> deedIn(row).name()))
+                .collect(Collectors.groupingBy(row -> auditEventIn(row).name()))
                 .forEach((name, rows) -> {
                     boolean pays = rows.stream().mapToInt(String::length).sum() >= CHARS_OF_A_PAYER;
                     byPayer.computeIfAbsent(pays ? Bundle.payerNamed(name) : Bundle.ALL, _ -> new ArrayList<>())
@@ -243,7 +247,7 @@ public final class SavedDeeds {
     }
 
     private void spill(String payer, List<String> rows) {
-        overflow.add(Bundle.Kind.DEEDS, payer, rows, SavedDeeds::momentOf, row -> row.getBytes(UTF_8));
+        overflow.add(Bundle.Kind.DEEDS, payer, rows, AuditStore::momentOf, row -> row.getBytes(UTF_8));
         List<Bundle> over = overflow.surplus(Bundle.Kind.DEEDS, payer).stream()
                 .filter(this::mayGo)
                 .toList();
@@ -257,7 +261,7 @@ public final class SavedDeeds {
         return bundle.span().to() < clock.millis() - KEPT_AT_LEAST.toMillis();
     }
 
-    private void shelveOverflow(DeedShelf shelf) {
+    private void shelveOverflow(AuditShelf shelf) {
         for (Bundle bundle : overflow.touching(Bundle.Kind.DEEDS, Period.before(Long.MAX_VALUE))) {
             var rows = new HashMap<String, String>();
             if (readInto(rows, bundle, overflow)) {
@@ -280,7 +284,7 @@ public final class SavedDeeds {
     private static boolean readInto(Map<String, String> rows, Bundle bundle, Overflow overflow) {
         return overflow.read(bundle, bytes -> {
             String row = new String(bytes, UTF_8);
-            rows.put(deedIn(row).id(), row);
+            rows.put(auditEventIn(row).id(), row);
         });
     }
 
@@ -288,7 +292,7 @@ public final class SavedDeeds {
         noteDropped(registry, until).join();
     }
 
-    /** From then on, reads say that deeds up to a time may be missing. */
+    /** From then on, reads say that audit events up to a time may be missing. */
     public static CompletableFuture<Void> noteDropped(Registry registry, long until) {
         var unchanged =
                 new Registry.Expected(DROPPED, TABLE, registry.table(DROPPED).get(TABLE));
@@ -312,24 +316,24 @@ public final class SavedDeeds {
         return lastShelving;
     }
 
-    /** Deeds that are under way wait for their status while there is room. A slow store can see the share fill again. */
-    private void shelve(DeedShelf shelf) {
+    /** Audit events that are under way wait for their status while there is room. A slow store can see the share fill again. */
+    private void shelve(AuditShelf shelf) {
         do {
             long overdueBefore = chars() > MOST_CHARS / 2 ? Long.MAX_VALUE : clock.millis() - ANSWERED_WITHIN_MS;
             move(
                     shelf,
                     registry.table(TABLE).entrySet().stream()
                             .filter(row -> timeOf(row.getKey()) < overdueBefore
-                                    || deedIn(row.getValue()).status() != null));
+                                    || auditEventIn(row.getValue()).status() != null));
         } while (chars() > MOST_CHARS);
     }
 
-    private void move(DeedShelf shelf, Stream<Map.Entry<String, String>> rows) {
-        rows.collect(Collectors.groupingBy(row -> DeedShelf.dayOf(timeOf(row.getKey()))))
+    private void move(AuditShelf shelf, Stream<Map.Entry<String, String>> rows) {
+        rows.collect(Collectors.groupingBy(row -> AuditShelf.dayOf(timeOf(row.getKey()))))
                 .forEach((day, ofDay) -> move(shelf, day, ImmutableSortedMap.copyOf(ofDay)));
     }
 
-    private void move(DeedShelf shelf, long day, SortedMap<String, String> rows) {
+    private void move(AuditShelf shelf, long day, SortedMap<String, String> rows) {
         Shelved before = shelvedOn(day, registry.table(SHELVED));
         var span = new Period(timeOf(rows.firstKey()), timeOf(rows.lastKey()));
         int objects = before.objects + (shelf.add(span, List.copyOf(rows.values())) ? 1 : 0);
@@ -350,12 +354,12 @@ public final class SavedDeeds {
                 .join();
     }
 
-    private void expire(DeedShelf shelf) {
+    private void expire(AuditShelf shelf) {
         long nowMs = clock.millis();
         if (expiredInHour.getAndSet(nowMs / EXPIRE_EVERY_MS) != nowMs / EXPIRE_EVERY_MS) {
             holds.get().ifPresent(held -> shelf.expire(nowMs, held, this::noteDropped));
             Set<String> over = registry.table(SHELVED).keySet().stream()
-                    .filter(day -> Long.parseLong(day) < DeedShelf.dayOf(droppedUntil(registry)))
+                    .filter(day -> Long.parseLong(day) < AuditShelf.dayOf(droppedUntil(registry)))
                     .collect(Collectors.toSet());
             if (!over.isEmpty()) {
                 registry.update(SHELVED, Map.of(), over).join();
@@ -363,12 +367,12 @@ public final class SavedDeeds {
         }
     }
 
-    private static Deed deedIn(String row) {
-        return Json.MAPPER.readValue(row, Deed.class);
+    private static AuditEvent auditEventIn(String row) {
+        return Json.MAPPER.readValue(row, AuditEvent.class);
     }
 
     private static Period momentOf(String row) {
-        long time = deedIn(row).time();
+        long time = auditEventIn(row).time();
         return new Period(time, time);
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.tracking.Parcel;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.pipeline.Tracker;
@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that is stopped for an upgrade can have tracks on their way between shards. */
-class ReleasedParcelTest {
+class ReleasedHandoffTest {
     private static final long NOW_MS = 1_800_000_030_000L;
     // Two live tracks and their radar, as 0.5.0 sent them with their cell.
     private static final String ROWS = """
@@ -27,12 +27,14 @@ class ReleasedParcelTest {
             AAAAAAAAAAAAAJLJEkMAAAAAkskSQwAAwEAAACBBWy8QPwAAAAA=""";
 
     @Test
-    void theTracksInAParcelOfAnEarlierReleaseAreAdopted() {
+    void theTracksInAHandoffOfAnEarlierReleaseAreAdopted() {
         var tracker = new Tracker(Territory.EVERYWHERE, () -> 99);
         Base64.Decoder decoder = Base64.getMimeDecoder();
 
-        tracker.acceptParcel(
-                1, new Parcel(OldRows.readFixed(new ByteReader(decoder.decode(ROWS))), decoder.decode(DETAIL)), NOW_MS);
+        tracker.acceptHandoff(
+                1,
+                new Handoff(OldRows.readFixed(new ByteReader(decoder.decode(ROWS))), decoder.decode(DETAIL)),
+                NOW_MS);
 
         TrackRows rows = tracker.finishStep(NOW_MS).changes();
         assertThat(List.of(rows.id(0), rows.id(1))).containsExactlyInAnyOrder(1L, 2L);

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Where one shard's picture suffers from overload, as officers are told. See {@link Thinning#areaOf}. */
-public record StrainedAreas(List<Integer> thinned, List<Integer> closed) {
-    public static final StrainedAreas NONE = new StrainedAreas(List.of(), List.of());
+public record OverloadedAreas(List<Integer> thinned, List<Integer> closed) {
+    public static final OverloadedAreas NONE = new OverloadedAreas(List.of(), List.of());
 
     public void write(ByteWriter out) {
         for (List<Integer> areas : List.of(thinned, closed)) {
@@ -14,8 +14,8 @@ public record StrainedAreas(List<Integer> thinned, List<Integer> closed) {
         }
     }
 
-    public static StrainedAreas read(ByteReader in) {
-        return new StrainedAreas(readAreas(in), readAreas(in));
+    public static OverloadedAreas read(ByteReader in) {
+        return new OverloadedAreas(readAreas(in), readAreas(in));
     }
 
     private static List<Integer> readAreas(ByteReader in) {

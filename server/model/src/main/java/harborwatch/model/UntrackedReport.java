@@ -4,7 +4,7 @@ package harborwatch.model;
  * A report that is saved and kept as any other, but does not say where an object is now, so no track follows it. Bits above its
  * {@link Kind} mark it, and its own values borrow columns that it has no other use for. So other reports pay nothing for it.
  */
-public final class Aside {
+public final class UntrackedReport {
     /** Its position is its sensor's. */
     public static final int BEARING = 64;
 
@@ -13,7 +13,7 @@ public final class Aside {
 
     private static final int ANY = BEARING | LATE;
 
-    private Aside() {}
+    private UntrackedReport() {}
 
     public static boolean is(Observations rows, int row) {
         return (rows.kind[row] & ANY) != 0;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param body the start of it, without secrets
  * @param status null while the outcome is not known
  */
-public record Deed(
+public record AuditEvent(
         String id,
         long time,
         String token,
@@ -23,7 +23,7 @@ public record Deed(
         return Strings.padStart(Long.toString(time), 15, '0');
     }
 
-    public Deed answered(int newStatus) {
-        return new Deed(id, time, token, name, from, request, body, newStatus);
+    public AuditEvent answered(int newStatus) {
+        return new AuditEvent(id, time, token, name, from, request, body, newStatus);
     }
 }

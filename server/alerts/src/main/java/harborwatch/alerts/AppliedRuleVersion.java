@@ -6,8 +6,8 @@ import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 
 /** The edition of the rules that a shard has promised to judge by. It is a row, so that it binds the shard's next worker too. */
-public final class Pledge {
-    private Pledge() {}
+public final class AppliedRuleVersion {
+    private AppliedRuleVersion() {}
 
     public static long of(int shard, Tables tables) {
         TableRow row = tables.get(keyOf(shard));
@@ -21,6 +21,6 @@ public final class Pledge {
     }
 
     private static TableRow.Key keyOf(int shard) {
-        return new TableRow.Key(Table.PLEDGE, shard, 0);
+        return new TableRow.Key(Table.APPLIED_RULE_VERSION, shard, 0);
     }
 }

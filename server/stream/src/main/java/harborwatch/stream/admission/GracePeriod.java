@@ -2,9 +2,9 @@ package harborwatch.stream.admission;
 
 /**
  * Tells whether a worker's queue is left from something that is over: a takeover, a pause, or cells that it has since given away.
- * A strain would throw such a queue away, though nearly all of it can be published in time. See journal/passing-queues.md.
+ * An overload would throw such a queue away, though nearly all of it can be published in time. See journal/passing-queues.md.
  */
-final class Respite {
+final class GracePeriod {
     /** Until then the queue says nothing of the worker's present pace. */
     private static final long SHOWS_WITHIN_MS = 2_000;
 

@@ -18,7 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Bearings and late positions on three real nodes, of which one is killed. */
 @Timeout(240)
-final class AsidesTest {
+final class UntrackedReportsTest {
     private static final String FAR_SHIP = "mmsi:240000001";
     private static final String NEAR_SHIP = "mmsi:240000002";
     private static final long MINUTE_MS = 60_000;

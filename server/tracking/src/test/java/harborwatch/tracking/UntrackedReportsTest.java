@@ -2,14 +2,14 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Aside;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class AsidesTest {
+class UntrackedReportsTest {
     /** A new tracker reads thousands of tracks only as it needs them. */
     @ParameterizedTest
     @CsvSource({"true,1", "false,1", "true,6000"})
@@ -18,9 +18,9 @@ class AsidesTest {
         for (int row = 0; row < count; row++) {
             Observations batch = desk.report("shore", 50 * row, 0);
             if (areBearings) {
-                Aside.setBearing(batch, row, 40, 2);
+                UntrackedReport.setBearing(batch, row, 40, 2);
             } else {
-                Aside.setLate(batch, row, desk.nowMs);
+                UntrackedReport.setLate(batch, row, desk.nowMs);
             }
         }
         desk.step();

@@ -17,7 +17,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** What may be logged of a request. It has not been checked yet, so a secret can stand under any name. */
-final class DeedText {
+final class AuditText {
     /** Enough for the most alerts that one request can name. */
     private static final int LONGEST = 3_000;
 
@@ -41,7 +41,7 @@ final class DeedText {
     private static final Pattern TOKEN =
             Pattern.compile("hw_[\\w-]{43}|(?<=^DELETE /v1/tokens/)(?!\\p{XDigit}{12}(\\?|$))[^?]+");
 
-    private DeedText() {}
+    private AuditText() {}
 
     static String lineOf(HttpServerRequest request) {
         String query = request.query() == null

@@ -3,8 +3,8 @@ package harborwatch.tracking.track;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 
-/** Something of a track that outlasts a takeover and a handoff, in its row's memo or notes. {@code Pieces} lists them all. */
-public interface MemoPiece {
+/** Something of a track that outlasts a takeover and a handoff, in its row's tracker state or notes. {@code Pieces} lists them all. */
+public interface StatePiece {
     /** If it writes nothing, the piece costs nothing. */
     void write(Track track, ByteWriter out);
 

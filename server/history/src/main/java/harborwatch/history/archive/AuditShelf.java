@@ -17,10 +17,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The audit log's part of an archive: for each day by UTC, objects with a line for each deed. Thread-safe. Its methods block,
+ * The audit log's part of an archive: for each day by UTC, objects with a line for each audit event. Thread-safe. Its methods block,
  * and throw {@link ArchiveException} unless the store is the cluster's own archive.
  */
-public final class DeedShelf {
+public final class AuditShelf {
     private static final String FOLDER = "audit/";
     private static final String SUFFIX = ".jsonl";
     /** Before 0.13.0, names were random. */
@@ -33,7 +33,7 @@ public final class DeedShelf {
     private final String cluster;
     private final ArchiveSettings settings;
 
-    public DeedShelf(Archive archive, String cluster, ArchiveSettings settings) {
+    public AuditShelf(Archive archive, String cluster, ArchiveSettings settings) {
         this.archive = archive;
         this.cluster = cluster;
         this.settings = settings;
@@ -84,7 +84,7 @@ public final class DeedShelf {
 
     /**
      * Deletes the days that are past the retention of trails, unless they are held or a shard still has trails of them. A day goes
-     * only once as many later days have deeds as are kept, so a wrong clock deletes nothing.
+     * only once as many later days have audit events as are kept, so a wrong clock deletes nothing.
      *
      * @param beforeDeleting gets the end of the last day that goes
      */

@@ -9,7 +9,7 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Turns;
 import harborwatch.model.Levels;
 import harborwatch.services.Json;
-import harborwatch.services.audit.SavedDeeds;
+import harborwatch.services.audit.AuditStore;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.fakes.FakeSpool;
@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class DeedsTest {
+final class AuditEventsTest {
     private static final String PATH = "/v1/thing";
 
     private final FakeNode controller = new FakeNode();
@@ -37,7 +37,7 @@ final class DeedsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"GET", "POST", "DELETE"})
-    void aDeedIsSavedBeforeItIsDone(String method) throws IOException {
+    void anAuditEventIsSavedBeforeItIsDone(String method) throws IOException {
         try (TestServer server = start()) {
             // On cold code the request alone could outlast the commit.
             ask(server, "DELETE", "first");
@@ -89,7 +89,7 @@ final class DeedsTest {
     }
 
     @Test
-    void aSearchForPassagesIsOneDeedForEachShape() throws IOException {
+    void aSearchForPassagesIsOneAuditEventForEachShape() throws IOException {
         try (TestServer server = start()) {
             server.send(server.post("/v1/passages?from=1&to=9", TestServer.ADMIN, "{\"shape\":1}"));
             server.send(server.post("/v1/passages?from=5&to=9", TestServer.ADMIN, "{\"shape\":1}"));
@@ -122,14 +122,14 @@ final class DeedsTest {
         "backup, 200, backup/trails-1?version=7, 1",
         "backup, 200, backup, 2"
     })
-    void onlyAFurtherPageOfAGrantedExportIsNoDeed(String first, int status, String second, int deeds)
+    void onlyAFurtherPageOfAGrantedExportIsNoAuditEvent(String first, int status, String second, int auditEvents)
             throws IOException {
         try (TestServer server = start()) {
             exportStatus = status;
             server.send(server.request("/v1/" + first, TestServer.ADMIN));
             server.send(server.request("/v1/" + second, TestServer.ADMIN));
 
-            assertThat(controller.table("audit")).hasSize(deeds);
+            assertThat(controller.table("audit")).hasSize(auditEvents);
         }
     }
 
@@ -156,7 +156,7 @@ final class DeedsTest {
         return new TestServer(
                 TestServer.ROOMY,
                 new AuditLog(
-                        new SavedDeeds(
+                        new AuditStore(
                                 controller,
                                 Optional.empty(),
                                 FakeDisks.ofOneNode(controller),

@@ -3,11 +3,11 @@ package harborwatch.tracking.rows;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.tracking.evidence.Hull;
-import harborwatch.tracking.track.MemoPiece;
+import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
 /** What is known of a ship's hull, and which receivers hear its antenna. */
-final class HullMemo implements MemoPiece {
+final class HullState implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         long hull = Hull.pack(track);

@@ -6,7 +6,7 @@ import harborwatch.model.Sections;
 import java.nio.ByteBuffer;
 
 /** What one shard's rules tell another's, at most once a second. It is in no log, and the next one makes up for one that is lost. */
-final class Bulletin {
+final class NeighbourSummary {
     static final int TARGETS = 1;
     static final int ENDED = 2;
     static final int QUESTIONS = 3;
