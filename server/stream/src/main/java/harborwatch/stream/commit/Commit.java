@@ -9,7 +9,6 @@ import harborwatch.model.Sections;
 import harborwatch.model.Succession;
 import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.migration.OldRecords;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package harborwatch.stream.migration;
+package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;

@@ -1,4 +1,4 @@
-package harborwatch.stream.migration;
+package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -7,15 +7,6 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Levels;
 import harborwatch.model.PackedRows;
 import harborwatch.model.TrackRows;
-import harborwatch.stream.commit.Cargo;
-import harborwatch.stream.commit.Commit;
-import harborwatch.stream.commit.Doubt;
-import harborwatch.stream.commit.IdSet;
-import harborwatch.stream.commit.Ledger;
-import harborwatch.stream.commit.Relays;
-import harborwatch.stream.commit.ShardCounters;
-import harborwatch.stream.commit.StateFormat;
-import harborwatch.stream.commit.Transfer;
 import harborwatch.tracking.Handoff;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package harborwatch.stream.migration;
+package harborwatch.stream.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
