@@ -274,6 +274,8 @@ public final class Intake {
     }
 
     /**
+     * Takes the rows for the next step.
+     *
      * @param hasRoom false if only distress may be admitted
      * @param aheadMs how long a step now takes to be committed and published
      */

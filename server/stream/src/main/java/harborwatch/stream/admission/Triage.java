@@ -104,6 +104,8 @@ public final class Triage {
             Familiar familiar) {}
 
     /**
+     * What to refuse until the next plan.
+     *
      * @param thinning for the {@code limited} senders. One that has not been measured yet is neither that nor {@code spared}
      * @param finding the open areas with many objects still to be found
      */
