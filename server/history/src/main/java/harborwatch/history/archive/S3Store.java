@@ -1,5 +1,13 @@
 package harborwatch.history.archive;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.hash.Hashing;
+import java.util.stream.Collectors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Set;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
@@ -15,19 +23,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A prefix of an S3 bucket. The environment alone says where that is and who asks. */
 final class S3Store implements ObjectStore {
     private static final int PATIENCE_S = 15;
-    private static final int ATTEMPTS = 2;
+    private static final long FIRST_PAUSE_MS = 100;
+    private static final long LONGEST_PAUSE_MS = 1_500;
+    private static final long WORKS = Long.MIN_VALUE;
+    private static final Set<Integer> PASSING_STATUSES = Set.of(408, 409, 429, 500, 502, 503, 504);
+    private static final Pattern ERROR_PARTS = Pattern.compile("<(?:Code|Message)>([^<\\p{Cntrl}]{1,200})");
 
     private final Client client;
     private final String bucket;
     private final String root;
+    private final long retryForNanos;
+    private final AtomicLong failingSinceNanos = new AtomicLong(WORKS);
 
     S3Store(URI url, Map<String, String> environment) {
+        this(url, environment, Duration.ofSeconds(PATIENCE_S));
+    }
+
+    S3Store(URI url, Map<String, String> environment, Duration retryFor) {
+        retryForNanos = retryFor.toNanos();
         bucket = url.getAuthority();
         root = (url.getPath() + "/").replace("//", "/").substring(1);
         String key = environment.get("AWS_ACCESS_KEY_ID");
@@ -50,16 +68,21 @@ final class S3Store implements ObjectStore {
                 .baseUrlFactory((_, _) -> withoutUsualPort(endpoint))
                 .connectTimeout(PATIENCE_S, TimeUnit.SECONDS)
                 .readTimeout(PATIENCE_S, TimeUnit.SECONDS)
-                .retryMaxAttempts(ATTEMPTS)
+                // Its own retries cover neither a reply that breaks off nor a conflict.
+                .retryMaxAttempts(1)
                 .build();
     }
 
+    /** A bucket with Object Lock demands a checksum, and every store knows this one. */
     @Override
+    @SuppressWarnings("deprecation") // MD5 guards against damage only.
     public boolean create(String name, byte[] content) {
+        byte[] md5 = Hashing.md5().hashBytes(content).asBytes();
         return send(
                         object(name)
                                 .method(HttpMethod.PUT)
                                 .header("If-None-Match", "*")
+                                .header("Content-MD5", Base64.getEncoder().encodeToString(md5))
                                 .requestBody(content),
                         412)
                 .isOk();
@@ -106,7 +129,7 @@ final class S3Store implements ObjectStore {
         return client.path((bucket + "/" + root + name).split("/", -1));
     }
 
-    private static byte[] content(String name, Request request) {
+    private byte[] content(String name, Request request) {
         Response response = send(request, 404, 416);
         if (response.statusCode() == 404) {
             throw ArchiveException.missing(name);
@@ -114,18 +137,44 @@ final class S3Store implements ObjectStore {
         return response.isOk() ? response.content() : new byte[0];
     }
 
-    private static Response send(Request request, int... expectedFailures) {
-        Response response;
-        try {
-            response = request.response();
-        } catch (RuntimeException e) {
-            throw ArchiveException.unusable("S3 did not answer: " + Throwables.getRootCause(e));
+    /**
+     * Backs off and tries again, as S3 asks of its clients. Once the store has done nothing but fail for some time, a request is
+     * tried only twice, so that an outage holds up no reader.
+     */
+    private Response send(Request request, int... expectedFailures) {
+        long startNanos = System.nanoTime();
+        for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+            String failure;
+            try {
+                Response response = request.response();
+                if (response.isOk() || Ints.contains(expectedFailures, response.statusCode())) {
+                    failingSinceNanos.set(WORKS);
+                    return response;
+                }
+                failure = describe(response);
+                if (!PASSING_STATUSES.contains(response.statusCode()) && !failure.contains("RequestTimeout")) {
+                    throw ArchiveException.unusable(failure);
+                }
+            } catch (ArchiveException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                failure = "S3 did not answer: " + Throwables.getRootCause(e);
+            }
+            long nowNanos = System.nanoTime();
+            long sinceNanos = failingSinceNanos.updateAndGet(since -> since == WORKS ? nowNanos : since);
+            if (pauseMs > FIRST_PAUSE_MS
+                    && (nowNanos - sinceNanos > retryForNanos || nowNanos - startNanos > 2 * retryForNanos)) {
+                throw ArchiveException.unusable(failure);
+            }
+            Uninterruptibles.sleepUninterruptibly(
+                    Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs)));
         }
-        if (!response.isOk() && !Ints.contains(expectedFailures, response.statusCode())) {
-            Matcher code = Pattern.compile("<Code>(\\w{1,64})<").matcher(response.contentUtf8());
-            throw ArchiveException.unusable(
-                    "S3 answered " + response.statusCode() + (code.find() ? " " + code.group(1) : ""));
-        }
-        return response;
+    }
+
+    private static String describe(Response failure) {
+        return "S3 answered " + failure.statusCode()
+                + ERROR_PARTS.matcher(failure.contentUtf8()).results().limit(2)
+                        .map(part -> " " + part.group(1))
+                        .collect(Collectors.joining(":"));
     }
 }
