@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import harborwatch.api.http.Params;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
+import harborwatch.client.Retries;
 import harborwatch.history.ArchiveReader;
 import harborwatch.history.Playback;
 import harborwatch.history.archive.Extent;
@@ -91,7 +92,7 @@ final class IncidentCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         var extent = new Extent(
                 Bbox.parse(bbox),
                 new Period(
@@ -117,14 +118,17 @@ final class IncidentCommand implements Callable<Integer> {
     }
 
     /** If its node dies, it begins again on another. */
-    private void download(Extent extent, Path into) throws IOException {
+    private void download(Extent extent, Path into) throws IOException, InterruptedException {
         String path = "/v1/incident?bbox=%s&from=%d&to=%d"
                 .formatted(
                         extent.box().text(),
                         extent.period().from(),
                         extent.period().to());
         try (HarborClient client = cluster.connect()) {
-            client.download(path, PATIENCE, into);
+            Retries.patiently(() -> {
+                client.download(path, PATIENCE, into);
+                return into;
+            });
         }
     }
 

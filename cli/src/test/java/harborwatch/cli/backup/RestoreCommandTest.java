@@ -164,7 +164,10 @@ final class RestoreCommandTest {
                 backUp(2);
             }
         }
-        exchange.sendResponseHeaders(status, -1);
+        exchange.getResponseHeaders().add("X-Content-Type-Options", "nosniff");
+        exchange.getResponseHeaders().add("Cache-Control", "no-store");
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write((status == 200 ? "" : "{\"error\":\"no\"}").getBytes(UTF_8));
         exchange.close();
     }
 }

@@ -21,6 +21,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,7 +110,11 @@ final class RemovedKeyTest {
         var server =
                 HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
                     collected.add("node " + node);
-                    exchange.sendResponseHeaders(401, -1);
+                    exchange.getResponseHeaders().add("X-Content-Type-Options", "nosniff");
+                    exchange.getResponseHeaders().add("Cache-Control", "no-store");
+                    exchange.sendResponseHeaders(401, 0);
+                    exchange.getResponseBody().write("{\"error\":\"no\"}".getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
                 });
         server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
         server.start();

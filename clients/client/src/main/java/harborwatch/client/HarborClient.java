@@ -29,7 +29,7 @@ public final class HarborClient implements AutoCloseable {
 
     private final Nodes nodes;
 
-    /** {@code addresses} are those of one or more nodes, as in {@code http://127.0.0.1:8401}. */
+    /** {@code addresses} are those of one or more nodes, as in {@code http://127.0.0.1:8401}. A path is kept, for a proxy. */
     public HarborClient(List<URI> addresses, String token) {
         this(addresses, () -> token, HttpClient.newBuilder());
     }
@@ -65,6 +65,12 @@ public final class HarborClient implements AutoCloseable {
         } catch (GeneralSecurityException e) {
             throw new IOException(pem + " is not a PEM file of certificates", e);
         }
+    }
+
+    /** Where a request goes, given a node's address and a path such as {@code /v1/tracks}. */
+    public static URI under(URI node, String pathAndQuery) {
+        String prefix = node.getRawPath();
+        return node.resolve((prefix.isEmpty() ? "" : prefix.replaceFirst("/+$", "")) + pathAndQuery);
     }
 
     /** Close it before this client. */

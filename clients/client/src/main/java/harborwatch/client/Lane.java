@@ -40,6 +40,8 @@ final class Lane {
     /** So many stay under 32 KiB. A larger body waits its turn at the node, behind any flood under the same token. */
     private static final int SMALL_REQUEST_ROWS = 64;
 
+    private static final long LARGER_EVERY_MS = 500;
+
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
     private record Mark(long added, long time) {}
 
@@ -61,6 +63,8 @@ final class Lane {
     private double recentlyRefused;
     private long refusedAt = Long.MIN_VALUE / 2;
     private long lastRequestAt;
+    private int rowsThatMayPass = ObservationFormat.MAX_PER_REQUEST;
+    private long tooLargeAt;
     private long overloadAt = Long.MIN_VALUE / 2;
 
     synchronized void add(Part part) {
@@ -86,24 +90,25 @@ final class Lane {
         boolean isUrgent = !distress.isEmpty() && freeForDistress > 0;
         Queue<Part> inDoubt = resends.isEmpty() ? inquiries : resends;
         Queue<Part> source = isUrgent ? distress : inDoubt.isEmpty() ? fresh : inDoubt;
+        int mostRows = mostRows(now);
         boolean due = Math.abs(now - lastRequestAt) >= (long) requests * requests / PACING
                 ? requests < MAX_REQUESTS
-                : requests < MAX_FULL_REQUESTS && waitingRows >= ObservationFormat.MAX_PER_REQUEST;
+                : requests < MAX_FULL_REQUESTS && waitingRows >= mostRows;
         var parts = new ArrayList<Part>();
         double window = isOverloaded(now)
                 ? recentlySaved + ObservationFormat.MAX_PER_REQUEST
                 : 2 * recentlySaved + FIRST_WINDOW_ROWS;
-        int room = due && rowsUnderWay < window ? ObservationFormat.MAX_PER_REQUEST : 0;
+        int room = due && rowsUnderWay < window ? mostRows : 0;
         if (isUrgent) {
             // Each part is one row. What an outage has piled up must not use up the requests.
-            room = Math.clamp(
-                    2L * distress.size() / freeForDistress, SMALL_REQUEST_ROWS, ObservationFormat.MAX_PER_REQUEST);
+            room = Math.min(mostRows, Math.max(SMALL_REQUEST_ROWS, 2 * distress.size() / freeForDistress));
         }
         long latestSentAt = isHurried && !isUrgent && !source.isEmpty() && (!resends.isEmpty() || inquiries.isEmpty())
                 ? source.element().packet().sentAt + MOST_SPREAD_MS
                 : Long.MAX_VALUE;
+        // A part that was cut before the limit fell goes alone, and is cut anew if it is refused.
         while (!source.isEmpty()
-                && source.element().rows().size() <= room
+                && (source.element().rows().size() <= room || (parts.isEmpty() && room > 0))
                 && source.element().packet().sentAt <= latestSentAt) {
             room -= source.element().rows().size();
             rowsUnderWay += source.element().rows().size();
@@ -114,6 +119,17 @@ final class Lane {
             lastRequestAt = now;
         }
         return parts;
+    }
+
+    /** For one request. A proxy's limit is found by halving. It then doubles now and then, since the refusal may have been a passing one. */
+    synchronized int mostRows(long now) {
+        long doublings = Math.min(Math.abs(now - tooLargeAt) / LARGER_EVERY_MS, Integer.SIZE);
+        return (int) Math.min((long) rowsThatMayPass << doublings, ObservationFormat.MAX_PER_REQUEST);
+    }
+
+    synchronized void onTooLarge(int rows, long now) {
+        rowsThatMayPass = Math.min(mostRows(now), rows / 2);
+        tooLargeAt = now;
     }
 
     synchronized void onRequestEnded(int rows, boolean answered, long now) {

@@ -12,12 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -55,6 +57,8 @@ final class Nodes {
     /** Under overload a node shares its intake between senders, and tells them apart by this. */
     private final String agent = "harbor-watch-client/" + UUID.randomUUID();
 
+    private final ReplyCheck replies = new ReplyCheck();
+    private final List<URI> given;
     private final CopyOnWriteArrayList<URI> known;
     /** Each with the number of its last failure. */
     private final Map<URI, Long> failed = new ConcurrentHashMap<>();
@@ -71,7 +75,29 @@ final class Nodes {
     Nodes(HttpClient http, List<URI> addresses, Supplier<String> token) {
         this.http = http;
         this.token = token;
-        known = new CopyOnWriteArrayList<>(addresses);
+        given = List.copyOf(addresses);
+        known = new CopyOnWriteArrayList<>(
+                addresses.stream().map(this::asGiven).distinct().toList());
+    }
+
+    /** A node names itself with no path. Where the user gave its host and port with one, the root may be another application's. */
+    URI asGiven(URI node) {
+        return !node.getRawPath().isEmpty()
+                ? node
+                : given.stream()
+                        .filter(each -> originOf(each).equals(originOf(node)))
+                        .findFirst()
+                        .orElse(node);
+    }
+
+    private static String originOf(URI node) {
+        int usualPort = "https".equals(node.getScheme()) ? 443 : 80;
+        return (node.getScheme() + "://" + node.getHost() + ":" + (node.getPort() < 0 ? usualPort : node.getPort()))
+                .toLowerCase(Locale.ROOT);
+    }
+
+    boolean isSuccess(HttpResponse<?> reply) {
+        return replies.isSuccess(reply);
     }
 
     HttpClient http() {
@@ -79,7 +105,7 @@ final class Nodes {
     }
 
     HttpRequest.Builder request(URI node, String pathAndQuery) {
-        return HttpRequest.newBuilder(node.resolve(pathAndQuery))
+        return HttpRequest.newBuilder(HarborClient.under(node, pathAndQuery))
                 .header("Authorization", "Bearer " + token.get())
                 .header("User-Agent", agent);
     }
@@ -103,7 +129,7 @@ final class Nodes {
 
     /** Tries each node once, those that failed longest ago or never first. A refusal ends the round. */
     <T> T firstToAnswer(Call<T> call) throws IOException {
-        var failures = new ArrayList<String>();
+        var failures = new LinkedHashMap<URI, IOException>();
         for (URI node : failedLast()) {
             try {
                 T answer = call.on(node);
@@ -112,7 +138,7 @@ final class Nodes {
             } catch (RefusedException e) {
                 throw e;
             } catch (IOException e) {
-                failures.add(node + ": " + explain(node, e));
+                failures.put(node, e);
                 onFailure(node);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -132,7 +158,7 @@ final class Nodes {
         List<URI> order = failedLast().stream()
                 .sorted(Comparator.comparing(node -> !node.equals(first)))
                 .toList();
-        var failures = new ArrayList<String>();
+        var failures = new LinkedHashMap<URI, IOException>();
         var asked = new IdentityHashMap<Future<T>, Integer>();
         var answers = new ExecutorCompletionService<T>(Thread::startVirtualThread);
         try {
@@ -162,7 +188,7 @@ final class Nodes {
                 }
                 switch (answer.exceptionNow()) {
                     case RefusedException e -> throw e;
-                    case IOException e -> failures.add(order.get(place) + ": " + explain(order.get(place), e));
+                    case IOException e -> failures.put(order.get(place), e);
                     case Throwable e -> throw new IllegalStateException(e);
                 }
             }
@@ -183,8 +209,13 @@ final class Nodes {
                 .toList();
     }
 
-    private static IOException noAnswer(List<String> failures) {
-        return new IOException("no node answered (" + String.join("; ", failures) + ")");
+    private static IOException noAnswer(Map<URI, IOException> failures) {
+        String message = failures.entrySet().stream()
+                .map(each -> each.getKey() + ": " + explain(each.getKey(), each.getValue()))
+                .collect(Collectors.joining("; ", "no node answered (", ")"));
+        return failures.values().stream().anyMatch(TooLargeException.class::isInstance)
+                ? new TooLargeException(message)
+                : new IOException(message);
     }
 
     /** The JDK's own words for these do not say what to change. */
@@ -237,11 +268,8 @@ final class Nodes {
                     body.subscribe(stream);
                     return stream;
                 }));
-        if (reply.statusCode() / 100 != 2) {
-            byte[] body = readAll(reply);
-            throw RefusedException.isFinal(reply.statusCode())
-                    ? new RefusedException(reply.statusCode(), body)
-                    : new IOException(RefusedException.explanation(body));
+        if (!isSuccess(reply)) {
+            throw ReplyCheck.failure(reply, readAll(reply));
         }
         return reply;
     }
@@ -294,11 +322,11 @@ final class Nodes {
                 .limit(ASKED_AT_ONCE)
                 .forEach(other -> {
                     var _ = sendAsync(
-                                    () -> HttpRequest.newBuilder(other.resolve("/readyz"))
+                                    () -> HttpRequest.newBuilder(HarborClient.under(other, "/readyz"))
                                             .build(),
                                     PROBE_TIMEOUT)
                             .thenAccept(reply -> {
-                                if (reply.statusCode() == 200
+                                if (isSuccess(reply)
                                         && JsonMapper.shared()
                                                         .readTree(reply.body())
                                                         .path("readers_lag_ms")
@@ -332,11 +360,11 @@ final class Nodes {
     void probe(URI node, Runnable ifReady) {
         if (probing.add(node)) {
             var _ = sendAsync(
-                            () -> HttpRequest.newBuilder(node.resolve("/readyz?sensors=true"))
+                            () -> HttpRequest.newBuilder(HarborClient.under(node, "/readyz?sensors=true"))
                                     .build(),
                             PROBE_TIMEOUT)
                     .thenAccept(reply -> {
-                        if (reply.statusCode() == 200) {
+                        if (isSuccess(reply)) {
                             ifReady.run();
                         }
                     })

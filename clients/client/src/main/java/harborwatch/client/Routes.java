@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,12 +25,12 @@ record Routes(
     static final int ANY_NODE = 0;
     static final Routes UNKNOWN = new Routes(new CellMap(0, 1), List.of(), Map.of(), List.of(), OptionalLong.empty());
 
-    static Routes parse(byte[] reply, long monotonicMs) {
+    static Routes parse(byte[] reply, long monotonicMs, UnaryOperator<URI> asGiven) {
         JsonNode json = JsonMapper.shared().readTree(reply);
         var addresses = new HashMap<Integer, URI>();
         var up = new ArrayList<URI>();
         for (JsonNode node : json.path("nodes")) {
-            URI address = URI.create(node.path("url").asString());
+            URI address = asGiven.apply(URI.create(node.path("url").asString()));
             addresses.put(node.path("id").asInt(), address);
             if (node.path("up").asBoolean(true)) {
                 up.add(address);

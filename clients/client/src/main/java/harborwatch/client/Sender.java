@@ -13,6 +13,7 @@ import harborwatch.model.Thinning;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -142,14 +143,19 @@ public final class Sender implements AutoCloseable {
                         .add(row);
             }
         }
-        split(part, unwanted, piece -> shedding.add(piece, "the worker for this area has no time for it"));
-        rowsByWorker.forEach((worker, rows) -> split(part, rows, laneOf(worker)::add));
+        split(
+                part,
+                unwanted,
+                ObservationFormat.MAX_PER_REQUEST,
+                piece -> shedding.add(piece, "the worker for this area has no time for it"));
+        rowsByWorker.forEach(
+                (worker, rows) -> split(part, rows, laneOf(worker).mostRows(clock.millis()), laneOf(worker)::add));
     }
 
     /** Into pieces that each fit one request. */
-    private static void split(Part part, IntList rows, Consumer<Part> pieces) {
-        for (int from = 0; from < rows.size(); from += ObservationFormat.MAX_PER_REQUEST) {
-            int to = Math.min(rows.size(), from + ObservationFormat.MAX_PER_REQUEST);
+    private static void split(Part part, IntList rows, int mostRows, Consumer<Part> pieces) {
+        for (int from = 0; from < rows.size(); from += mostRows) {
+            int to = Math.min(rows.size(), from + mostRows);
             pieces.accept(part.withRows(rows.subList(from, to), false));
         }
     }
@@ -217,8 +223,10 @@ public final class Sender implements AutoCloseable {
                         exchange,
                         shipment.failedAttempts() + (lane.meetsRefusals(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
-                    lane.onRequestEnded(shipment.size(), failure == null && reply.statusCode() < 500, clock.millis());
-                    if (failure == null && reply.statusCode() == 200) {
+                    boolean isSuccess = failure == null && nodes.isSuccess(reply);
+                    lane.onRequestEnded(
+                            shipment.size(), isSuccess || (failure == null && isOverload(reply)), clock.millis());
+                    if (isSuccess) {
                         onAdvice(
                                 lane,
                                 reply.headers()
@@ -228,14 +236,18 @@ public final class Sender implements AutoCloseable {
                         lane.detour.onAnswer(isDetour, monotonicMs() - sentAtMs, monotonicMs());
                     }
                 })
-                .thenApply(reply -> onReply(shipment, node, reply))
+                .thenApply(reply -> onReply(shipment, lane, node, reply))
                 .exceptionally(failure -> {
                     List<Part> again = onFailure(
                             shipment,
                             node,
                             String.valueOf(failure.getCause()),
                             !(failure.getCause() instanceof ConnectException));
-                    var _ = exchange.thenAccept(late -> shipment.onLateReply(late.statusCode(), late.body()));
+                    var _ = exchange.thenAccept(late -> {
+                        if (nodes.isSuccess(late) || isOverload(late)) {
+                            shipment.onLateReply(late.statusCode(), late.body());
+                        }
+                    });
                     return again;
                 })
                 .thenAccept(again -> {
@@ -246,18 +258,29 @@ public final class Sender implements AutoCloseable {
                 });
     }
 
-    private List<Part> onReply(Shipment shipment, URI node, HttpResponse<byte[]> reply) {
-        if (reply.statusCode() == 200) {
+    private List<Part> onReply(Shipment shipment, Lane lane, URI node, HttpResponse<byte[]> reply) {
+        if (nodes.isSuccess(reply)) {
             nodes.onSuccess(node);
             return shipment.onVerdicts(reply.body(), clock.millis(), routes.timeAt(monotonicMs()));
         }
-        if (RefusedException.isFinal(reply.statusCode())) {
-            return shipment.onRefused(new RefusedException(reply.statusCode(), reply.body()));
+        if (reply.statusCode() == 413 && shipment.size() > 1) {
+            lane.onTooLarge(shipment.size(), clock.millis());
+            shipment.parts().forEach(this::enqueue);
+            return List.of();
         }
-        String explanation = RefusedException.explanation(reply.body());
-        return reply.statusCode() == 429
+        IOException failure = ReplyCheck.failure(reply, reply.body());
+        if (failure instanceof RefusedException refusal) {
+            return shipment.onRefused(refusal);
+        }
+        String explanation = String.valueOf(failure.getMessage());
+        return isOverload(reply)
                 ? shipment.onOverload(explanation, clock.millis())
                 : onFailure(shipment, node, explanation, true);
+    }
+
+    private static boolean isOverload(HttpResponse<byte[]> reply) {
+        return reply.statusCode() == 429
+                && ReplyCheck.nodesError(reply, reply.body()).isPresent();
     }
 
     private List<Part> onFailure(Shipment shipment, URI node, String cause, boolean mayHaveArrived) {
@@ -299,8 +322,8 @@ public final class Sender implements AutoCloseable {
                     }
                 })
                 .thenAccept(reply -> {
-                    if (reply.statusCode() == 200) {
-                        routes = Routes.parse(reply.body(), askedAtMs);
+                    if (nodes.isSuccess(reply)) {
+                        routes = Routes.parse(reply.body(), askedAtMs, nodes::asGiven);
                         nodes.learn(routes.addresses().values(), routes.up());
                     }
                 });

@@ -9,6 +9,8 @@ import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -86,17 +88,19 @@ final class Shedding {
     }
 
     private void onReply(List<Shed> asked, HttpResponse<byte[]> reply) {
-        int status = reply.statusCode();
-        // A node before 0.8.0 cannot say, and its own refusals are no surer.
-        if (status == 200 || status == 404) {
-            ObservationIds saved =
-                    status == 200 ? ObservationIds.read(new ByteReader(reply.body())) : new ObservationIds();
+        if (nodes.isSuccess(reply)) {
+            ObservationIds saved = ObservationIds.read(new ByteReader(reply.body()));
             asked.forEach(shed -> settle(shed, saved));
-        } else if (RefusedException.isFinal(status)) {
-            var refusal = new RefusedException(status, reply.body());
-            asked.forEach(shed -> shed.part.packet().result.completeExceptionally(refusal));
+            return;
+        }
+        IOException failure = ReplyCheck.failure(reply, reply.body());
+        if (failure instanceof RefusedException) {
+            asked.forEach(shed -> shed.part.packet().result.completeExceptionally(failure));
+        } else if (failure instanceof TooLargeException) {
+            // Their workers can say as well, and requests to those are cut to size.
+            asked.forEach(shed -> sendRepeats.accept(Part.ofRepeats(shed.part.packet(), shed.part.rows())));
         } else {
-            throw new IllegalStateException(RefusedException.explanation(reply.body()));
+            throw new UncheckedIOException(failure);
         }
     }
 

@@ -44,6 +44,10 @@ final class Shipment {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
     }
 
+    List<Part> parts() {
+        return parts;
+    }
+
     int size() {
         return size;
     }
@@ -79,11 +83,8 @@ final class Shipment {
         return settle(readVerdicts(reply, details), details, now, clusterTime);
     }
 
-    /** A reply that came after the rows had been sent again. Those that it refuses are no longer in doubt for its sake. */
+    /** A node's 200 or 429 that came after the rows had been sent again. Those that it refuses are no longer in doubt for its sake. */
     void onLateReply(int status, byte[] reply) {
-        if (status != 200 && status != 429) {
-            return;
-        }
         Verdict[] verdicts =
                 status == 200 ? readVerdicts(reply, new String[size]) : filled(new Verdict[size], Verdict.OVERLOAD);
         int line = 0;

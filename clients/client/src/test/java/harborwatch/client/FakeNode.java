@@ -36,6 +36,10 @@ final class FakeNode implements AutoCloseable {
 
     static void reply(HttpExchange exchange, int status, String body) throws IOException {
         exchange.getRequestBody().readAllBytes();
+        if (status >= 400) {
+            exchange.getResponseHeaders().add("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().add("Cache-Control", "no-store");
+        }
         exchange.sendResponseHeaders(status, 0);
         exchange.getResponseBody().write(body.getBytes(UTF_8));
         exchange.close();

@@ -168,7 +168,7 @@ class SenderTest {
             probes.acquireUninterruptibly(10);
             save(exchange);
         });
-        second.on(PATH, exchange -> reply(exchange, 403, "{}"));
+        second.on(PATH, exchange -> reply(exchange, 403, "{\"error\":\"no\"}"));
         // Each sign of life is noted off the timer's thread, and is then 100 ms old however slow the machine is.
         LongSupplier silence = () -> {
             long nowMs = elapsedMs.getAndAdd(Thread.currentThread().getName().equals("harbor-sender") ? 0 : 100);
@@ -246,7 +246,7 @@ class SenderTest {
             now.addAndGet(5_000);
             switch (attempts.incrementAndGet()) {
                 case 1 -> reply(exchange, 503, "{}");
-                case 2, 3, 4 -> reply(exchange, 429, "{}");
+                case 2, 3, 4 -> reply(exchange, 429, "{\"error\":\"no\"}");
                 default -> reply(exchange, 200, refusing(1, 2, "late"));
             }
         });
@@ -300,7 +300,7 @@ class SenderTest {
     void aRowInDoubtIsUnknownOnlyOnceTheClusterWouldHaveForgottenIt() {
         bothNodes(exchange -> {
             now.addAndGet(25_000);
-            reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 429, "{}");
+            reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 429, "{\"error\":\"no\"}");
         });
 
         assertThat(sender.send(packet(1)).join().verdict(0)).isNull();
@@ -312,11 +312,11 @@ class SenderTest {
         var resent = new Semaphore(0);
         first.on(PATH, exchange -> {
             resent.acquireUninterruptibly();
-            reply(exchange, 429, "{}");
+            reply(exchange, 429, "{\"error\":\"no\"}");
         });
         second.on(PATH, exchange -> {
             resent.release();
-            reply(exchange, 429, "{}");
+            reply(exchange, 429, "{\"error\":\"no\"}");
         });
 
         assertThat(sender.send(packet(1)).join().verdict(0)).isEqualTo(Verdict.OVERLOAD);

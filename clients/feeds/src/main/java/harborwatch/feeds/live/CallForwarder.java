@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
+import harborwatch.client.TooLargeException;
 import harborwatch.feeds.decode.Signals;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -238,7 +240,7 @@ final class CallForwarder {
             }
         } catch (RefusedException e) {
             throw e;
-        } catch (IOException e) {
+        } catch (IOException | JacksonException e) {
             log.warn("calls wait count={} detail=\"{}\"", due.size(), e.getMessage());
         } finally {
             release(due);
@@ -266,10 +268,18 @@ final class CallForwarder {
                 return;
             }
             // One bad call must not take the others with it.
-            for (Attempt alone : calls) {
-                post(List.of(alone));
+            postHalves(calls);
+        } catch (TooLargeException e) {
+            if (calls.size() == 1) {
+                throw e;
             }
+            postHalves(calls);
         }
+    }
+
+    private void postHalves(List<Attempt> calls) throws IOException {
+        post(calls.subList(0, calls.size() / 2));
+        post(calls.subList(calls.size() / 2, calls.size()));
     }
 
     /** Those that have waited longest for a try. A cancellation waits for one try of earlier calls, which may be another craft's. */

@@ -3,6 +3,7 @@ package harborwatch.feeds.live;
 import com.google.common.base.Strings;
 import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
+import harborwatch.client.TooLargeException;
 import harborwatch.feeds.decode.Recent;
 import harborwatch.model.Name;
 import harborwatch.model.Verdict;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -69,15 +71,11 @@ final class NameForwarder {
     void flush() {
         for (List<Heard> names = peek(); !names.isEmpty(); names = peek()) {
             try {
-                byte[] reply = post(names, Verdict.LATE_AFTER_MS);
-                JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
-                if (!refused.isEmpty()) {
-                    log.warn("names refused count={} first={}", refused.size(), refused.path(0));
-                }
+                logRefused(post(names, Verdict.LATE_AFTER_MS));
             } catch (RefusedException e) {
                 log.warn("names refused count={} detail=\"{}\"", names.size(), e.getMessage());
                 sendWhenNextHeard(names);
-            } catch (IOException e) {
+            } catch (IOException | JacksonException e) {
                 log.debug("names wait detail=\"{}\"", e.getMessage());
                 return;
             }
@@ -93,7 +91,7 @@ final class NameForwarder {
             if (!some.isEmpty()) {
                 post(some, 0);
             }
-        } catch (IOException e) {
+        } catch (IOException | JacksonException e) {
             log.debug("repeated names dropped detail=\"{}\"", e.getMessage());
         }
     }
@@ -113,7 +111,22 @@ final class NameForwarder {
     private byte[] post(List<Heard> names, long lateAfterMs) throws IOException {
         List<JsonNode> entries =
                 names.stream().map(each -> toJson(each, lateAfterMs)).toList();
-        return client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", entries)));
+        try {
+            return client.post("/v1/names", JsonMapper.shared().writeValueAsBytes(Map.of("names", entries)));
+        } catch (TooLargeException e) {
+            if (names.size() == 1) {
+                throw e;
+            }
+            logRefused(post(names.subList(0, names.size() / 2), lateAfterMs));
+            return post(names.subList(names.size() / 2, names.size()), lateAfterMs);
+        }
+    }
+
+    private static void logRefused(byte[] reply) {
+        JsonNode refused = JsonMapper.shared().readTree(reply).path("refused");
+        if (!refused.isEmpty()) {
+            log.warn("names refused count={} first={}", refused.size(), refused.path(0));
+        }
     }
 
     private JsonNode toJson(Heard each, long lateAfterMs) {

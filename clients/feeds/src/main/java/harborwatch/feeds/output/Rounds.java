@@ -55,18 +55,23 @@ public final class Rounds implements ViewListener {
     public static void run(HarborClient client, Bbox box, Duration interval, Format format, Outlet outlet)
             throws IOException, InterruptedException {
         var rounds = new Rounds(interval, format, outlet, Ticker.systemTicker());
-        for (boolean isFirst = true; ; isFirst = false) {
+        boolean isWaiting = false;
+        while (true) {
             CompletableFuture<Void> isBehind = rounds.beginView();
             try (Follower view = client.view(box, rounds)) {
+                isWaiting = false;
                 CompletableFuture.anyOf(view.done(), isBehind).get();
             } catch (ExecutionException e) {
                 Throwable cause =
                         e.getCause() instanceof UncheckedIOException unchecked ? unchecked.getCause() : e.getCause();
                 throw cause instanceof IOException failure ? failure : new IOException(cause);
+            } catch (RefusedException e) {
+                throw e;
             } catch (IOException e) {
-                if (isFirst || e instanceof RefusedException) {
-                    throw e;
+                if (!isWaiting) {
+                    log.warn("cluster-unreachable detail=\"{}; trying again\"", e.getMessage());
                 }
+                isWaiting = true;
                 Thread.sleep(RETRY_MS);
             }
         }

@@ -141,8 +141,10 @@ final class FakeNode implements AutoCloseable {
 
     private static void reply(HttpExchange exchange, int status, String body) throws IOException {
         try (exchange) {
+            exchange.getResponseHeaders().add("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().add("Cache-Control", "no-store");
             exchange.sendResponseHeaders(status, 0);
-            exchange.getResponseBody().write(body.getBytes(UTF_8));
+            exchange.getResponseBody().write((status == 200 ? body : "{\"error\":\"no\"}").getBytes(UTF_8));
         }
     }
 }

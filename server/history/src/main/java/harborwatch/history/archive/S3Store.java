@@ -1,13 +1,5 @@
 package harborwatch.history.archive;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.common.hash.Hashing;
-import java.util.stream.Collectors;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import java.util.Base64;
-import java.util.Set;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
@@ -16,14 +8,22 @@ import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.model.FormatException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** A prefix of an S3 bucket. The environment alone says where that is and who asks. */
 final class S3Store implements ObjectStore {
@@ -173,7 +173,10 @@ final class S3Store implements ObjectStore {
 
     private static String describe(Response failure) {
         return "S3 answered " + failure.statusCode()
-                + ERROR_PARTS.matcher(failure.contentUtf8()).results().limit(2)
+                + ERROR_PARTS
+                        .matcher(failure.contentUtf8())
+                        .results()
+                        .limit(2)
                         .map(part -> " " + part.group(1))
                         .collect(Collectors.joining(":"));
     }

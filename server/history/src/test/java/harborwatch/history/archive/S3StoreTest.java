@@ -43,7 +43,13 @@ class S3StoreTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"503 SlowDown", "500 InternalError", "409 ConditionalRequestConflict", "400 RequestTimeout", BREAKS_OFF})
+            strings = {
+                "503 SlowDown",
+                "500 InternalError",
+                "409 ConditionalRequestConflict",
+                "400 RequestTimeout",
+                BREAKS_OFF
+            })
     void everyRequestOutlastsAPassingFailure(String passing) {
         failure = passing;
         S3Store store = store(Duration.ofSeconds(30));
@@ -100,8 +106,8 @@ class S3StoreTest {
             exchange.getRequestBody().readAllBytes();
             checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-MD5", List.of()));
             boolean fails = failuresLeft.getAndDecrement() > 0;
-            String error = "<Error><Code>%s</Code><Message>In plain words.</Message></Error>"
-                    .formatted(failure.substring(4));
+            String error =
+                    "<Error><Code>%s</Code><Message>In plain words.</Message></Error>".formatted(failure.substring(4));
             byte[] body = (fails ? error : LISTING).getBytes(UTF_8);
             exchange.sendResponseHeaders(
                     fails ? Integer.parseInt(failure.substring(0, 3)) : 200,

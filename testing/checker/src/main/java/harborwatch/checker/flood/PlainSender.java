@@ -2,6 +2,7 @@ package harborwatch.checker.flood;
 
 import harborwatch.checker.live.Access;
 import harborwatch.checker.run.Inlet;
+import harborwatch.client.HarborClient;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -84,7 +85,7 @@ public final class PlainSender implements Inlet, AutoCloseable {
 
     private CompletableFuture<@Nullable Verdict[]> post(FastByteArrayOutputStream body, int rows) {
         var node = access.nodes().get(turn.getAndIncrement() % access.nodes().size());
-        HttpRequest request = HttpRequest.newBuilder(node.resolve("/v1/observations"))
+        HttpRequest request = HttpRequest.newBuilder(HarborClient.under(node, "/v1/observations"))
                 .header("Authorization", "Bearer " + access.token())
                 .timeout(TIMEOUT)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body.array, 0, body.length))

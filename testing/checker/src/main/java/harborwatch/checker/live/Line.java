@@ -1,5 +1,6 @@
 package harborwatch.checker.live;
 
+import harborwatch.client.HarborClient;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -79,7 +80,7 @@ public final class Line implements AutoCloseable {
     }
 
     public InputStream open(String pathAndQuery) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(node.resolve(pathAndQuery))
+        HttpRequest request = HttpRequest.newBuilder(HarborClient.under(node, pathAndQuery))
                 .header("Authorization", "Bearer " + token)
                 .timeout(HEADERS_DUE)
                 .build();
