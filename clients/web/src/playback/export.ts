@@ -20,7 +20,6 @@ function* csv(tracks: Excerpt[]): Generator<string> {
   yield '\ufefftrack,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,';
   yield 'emergency_from,emergency_to,before_period,crossing\r\n';
   for (const recorded of tracks) {
-    const crossingEnds = new Set(recorded.crossings?.flatMap(({ points }) => points.map(([time]) => time)));
     yield recorded.points
       .map(([time, ...rest], index) => {
         const { identity, name, callsign } = namesAt(recorded, time);
@@ -28,7 +27,7 @@ function* csv(tracks: Excerpt[]): Generator<string> {
         const spells = recorded.emergencies?.filter(({ from, to }) => from < untilMs && sinceMs <= to) ?? [];
         const times = [spells[0]?.from, spells.at(-1)?.to].map((each) => each && iso(each)).join();
         const texts = [recorded.kind, identity, name, callsign, spells[0]?.emergency].map(textCell).join();
-        const marks = [recorded.beforePeriod && index === 0, crossingEnds.has(time)].join();
+        const marks = [recorded.beforePeriod && index === 0, recorded.farEnds?.has(time) ?? false].join();
         return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts},${times},${marks}\r\n`;
       })
       .join('');
@@ -61,12 +60,13 @@ function geometryOf(parts: Vertex[][]): Geometry {
   return line.length > 1 ? { type: 'LineString', coordinates: line } : { type: 'Point', coordinates: line[0] ?? [] };
 }
 
-/** One feature for each track, as of its last position, with the times of all its positions in `coordTimes`. */
+/** One feature for each track, as of its last position in the area, with the times of all its positions in `coordTimes`. */
 function* geojson(tracks: Excerpt[]): Generator<string> {
   yield '{"type":"FeatureCollection","features":[\n';
-  for (const [index, { points, beforePeriod, former_names, ...named }] of tracks.entries()) {
+  for (const [index, { points, beforePeriod, farEnds, former_names, ...named }] of tracks.entries()) {
     const parts = partsOf(points);
-    const [time, lat, lon, speed_mps, course_deg, alt] = points.at(-1) ?? [];
+    const [time, lat, lon, speed_mps, course_deg, alt] =
+      points.findLast(([each]) => !farEnds?.has(each)) ?? points.at(-1) ?? [];
     const last = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined };
     const coordTimes = parts.flat().map(([each]) => iso(each));
     const { name, callsign } = former_names?.find(({ to }) => (time ?? 0) <= to) ?? named;

@@ -2,14 +2,14 @@ import { padded, type Bbox } from '../geo/mercator';
 import { dateText } from '../geo/units';
 import { bboxParameter } from '../picture/coverage';
 import type { History, RecordedTrack, Span } from '../server/shapes';
-import { excerptOf, hadLeft } from './excerpt';
-import { Recording } from './recording';
+import { excerptOf } from './excerpt';
+import { presenceOf, Recording } from './recording';
 
 /** The step is chosen to give about this many positions. Loading stops at three times as many. */
 const WANTED_POSITIONS = 300_000;
 const FINEST_STEP_MS = 2000;
 const COARSEST_STEP_MS = 86_400_000;
-/** A ship on the screen may be between two reports that are off it: at 30 knots, three minutes apart. */
+/** So that a trail, and the time on the slider, do not begin at the edge of a close view. */
 const MARGIN_M = 3000;
 
 export interface Period {
@@ -44,6 +44,8 @@ type Ask = (query: string) => Promise<History>;
 function continued(earlier: RecordedTrack | undefined, track: RecordedTrack): RecordedTrack {
   const { points = [], identities = [], former_names, crossings } = earlier ?? {};
   const lastMs = points.at(-1)?.[0] ?? -Infinity;
+  const spans = (field: 'present' | 'waits' | 'unconfirmed_during') =>
+    earlier?.[field] ? joined(earlier[field], track[field]) : track[field];
   return {
     ...track,
     before: (earlier ?? track).before,
@@ -55,9 +57,10 @@ function continued(earlier: RecordedTrack | undefined, track: RecordedTrack): Re
       track.crossings,
     emergencies: joined(earlier?.emergencies, track.emergencies),
     shown: joined(earlier?.shown, track.shown),
-    unconfirmed_during: earlier?.unconfirmed_during
-      ? joined(earlier.unconfirmed_during, track.unconfirmed_during)
-      : track.unconfirmed_during,
+    present: spans('present'),
+    waits: spans('waits'),
+    unconfirmed_during: spans('unconfirmed_during'),
+    exits: earlier?.exits?.concat(track.exits ?? []) ?? track.exits,
   };
 }
 
@@ -93,14 +96,13 @@ async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks:
   }
 
   const tracks = [...byId.values()];
-  if (hasExpired && !tracks.some(({ shown }) => shown.some(({ from }) => from <= toMs))) throw new Error(nothing);
+  if (hasExpired && !tracks.flatMap(presenceOf).some(({ from }) => from <= toMs)) throw new Error(nothing);
   const endMs = next ?? toMs;
   const summary: Summary = {
     tracks: tracks.length,
-    fromMs: tracks.reduce(
-      (first, { shown, crossings }) =>
-        Math.min(first, shown[0]?.from ?? first, Math.max(fromMs, crossings?.[0]?.from ?? first)),
-      endMs,
+    fromMs: Math.max(
+      fromMs,
+      tracks.flatMap(presenceOf).reduce((first, { from }) => Math.min(first, from), endMs),
     ),
     toMs: endMs,
     stepMs,
@@ -115,7 +117,7 @@ async function fetchTracks(ask: Ask, area: Bbox, period: Period, expectedTracks:
 /** For playback, with what lies around the area. */
 export async function fetchRecording(ask: Ask, area: Bbox, period: Period, expectedTracks: number) {
   const { tracks, summary } = await fetchTracks(ask, padded(area, MARGIN_M), period, expectedTracks);
-  return { recording: new Recording(tracks, summary.stepMs, summary.toMs, summary.frozen), summary };
+  return { recording: new Recording(tracks, summary.frozen), summary };
 }
 
 /** For an export. It depends on the area and the period alone, and not on what the page has loaded. */
@@ -123,7 +125,7 @@ export async function fetchExcerpt(ask: Ask, area: Bbox, period: Period) {
   const all = await ask(`${bboxParameter(area)}&from=${period.fromMs}&to=${period.toMs}&step_ms=${COARSEST_STEP_MS}`);
   const { tracks, summary } = await fetchTracks(ask, area, period, all.tracks.length);
   const excerpt = tracks
-    .filter((track) => !hadLeft(track, area, period.fromMs))
+    .filter((track) => presenceOf(track).length > 0)
     .map(excerptOf)
     .filter(({ points }) => points.length > 0);
   return { excerpt: excerpt.sort((one, other) => (one.track < other.track ? -1 : 1)), summary };

@@ -1,11 +1,8 @@
 import { latOf, lonOf, type LonLat } from '../geo/mercator';
 import { Mover } from '../picture/mover';
 import type { Track } from '../picture/track';
-import type { RecordedTrack, Span } from '../server/shapes';
+import type { RecordedTrack, Span, TrailPoint } from '../server/shapes';
 import { trackOf } from '../server/updates';
-
-/** Over a longer gap nobody knows how the object moved, so it waits where it was last seen. */
-const LONGEST_GAP_MS = 380_000;
 
 export const spanAt = <T extends Span>(spans: T[] | undefined, timeMs: number) =>
   spans?.find(({ from, to }) => from <= timeMs && timeMs <= to);
@@ -18,48 +15,60 @@ export function namesAt(track: Omit<RecordedTrack, 'shown'>, timeMs: number) {
   return then === identity ? { identity, name, callsign } : { identity: then, name: undefined, callsign: undefined };
 }
 
-/** A track that is in the area between two reports from outside it, with just those two. */
-function passingAt(recorded: RecordedTrack, timeMs: number): RecordedTrack | undefined {
-  const crossing = spanAt(recorded.crossings, timeMs);
-  if (!crossing || spanAt(recorded.shown, timeMs)) return undefined;
-  const { from, to, points } = crossing;
-  return { ...recorded, points, identities: undefined, shown: [{ from, to: points.at(-1)?.[0] ?? to }] };
+/** When a track was in the area that was asked for. The cluster alone decides that, for every screen and file. */
+export const presenceOf = ({ present, shown, crossings = [] }: RecordedTrack): Span[] =>
+  present ?? [...shown, ...crossings];
+
+/** In order of time, each once. Of two at one time, the later in the list stands. */
+export const inOrder = (points: (TrailPoint | undefined)[]): TrailPoint[] =>
+  [...new Map(points.flatMap((point) => (point ? [[point[0], point]] : []))).values()].sort(
+    ([one], [other]) => one - other,
+  );
+
+/** With the far ends of its legs, which may lie outside the area and the period. */
+function withWay(recorded: RecordedTrack) {
+  const { points, before, after, exits = [], crossings = [] } = recorded;
+  const ends = [...exits, ...crossings.flatMap((crossing) => crossing.points)];
+  const own = new Set([before, ...points, after]);
+  const way = inOrder([...ends, ...own]);
+  return { recorded, way, outside: new Set(way.filter((point) => !own.has(point))), present: presenceOf(recorded) };
 }
 
 /** An area's past, which can be shown at any moment of its period. */
 export class Recording {
+  private readonly ways: ReturnType<typeof withWay>[];
+
   constructor(
     readonly tracks: RecordedTrack[],
-    private readonly stepMs: number,
-    private readonly endMs: number,
     private readonly frozen: Span[] = [],
-  ) {}
+  ) {
+    this.ways = tracks.map(withWay);
+  }
 
-  /** The tracks that the screens showed then, each on its way from one of its positions to the next. */
+  /** The tracks that were there then, each on its way from one of its positions to the next, or waiting at its last. */
   moversAt(timeMs: number): Mover[] {
     const frozen = spanAt(this.frozen, timeMs);
-    return this.tracks.flatMap((whole) => {
-      const recorded = passingAt(whole, timeMs) ?? whole;
-      const { points, before, after, track: id, kind } = recorded;
-      const shown = spanAt(recorded.shown, timeMs);
-      const index = points.findLastIndex(([time]) => time <= timeMs);
-      const point = points[index] ?? before ?? points[0];
-      if (!shown || !point) return [];
+    return this.ways.flatMap(({ recorded, way, outside, present }) => {
+      if (!spanAt(present, Math.floor(timeMs))) return [];
+      const index = Math.max(
+        0,
+        way.findLastIndex(([time]) => time <= timeMs),
+      );
+      const [point, next] = [way[index], way[index + 1]];
+      if (!point) return [];
       const [time, lat, lon, speed_mps, course_deg, alt] = point;
       const emergency = spanAt(recorded.emergencies, timeMs)?.emergency;
       const state = { time, lat, lon, speed_mps, course_deg, alt_m: alt ?? undefined, emergency };
-      const track = trackOf({ track: id, kind, ...namesAt(recorded, time), ...state, version: 0, status: 'live' });
+      const names = namesAt(outside.has(point) ? { ...recorded, identities: undefined } : recorded, time);
+      const { track: id, kind } = recorded;
+      const track = trackOf({ track: id, kind, ...names, ...state, version: 0, status: 'live' });
       if (!track) return [];
       // Other water may have been updated meanwhile, and reports that waited may have filled in a part.
       if (frozen && time < frozen.from) track.state = 'stale';
       else if (spanAt(recorded.unconfirmed_during, timeMs)) track.state = 'unconfirmed';
       const mover = new Mover(track);
-      const next = points[index + 1] ?? after;
-      const exit = recorded.exits?.find(([left]) => time < left && left < (next?.[0] ?? Infinity));
-      const [nextTime = Infinity, nextLat = lat, nextLon = lon] = exit ?? next ?? [];
-      const staysShown = exit !== undefined || nextTime <= shown.to || shown.to >= this.endMs;
-      const isNear = time < nextTime && nextTime - time <= 2 * this.stepMs + LONGEST_GAP_MS;
-      if (staysShown && isNear) mover.headFor(nextLon, nextLat, nextTime);
+      if (next && !spanAt(recorded.waits, Math.floor(timeMs))) mover.headFor(next[2], next[1], next[0]);
+      else mover.stopsAtMs = time;
       return [mover];
     });
   }
@@ -75,7 +84,7 @@ export class Recording {
   locate(id: string, identity: string, timeMs: number): Track | undefined {
     const isIt = (track: Track) => track.id === id || (identity !== '' && track.identity === identity);
     const moments = this.tracks.flatMap((each) =>
-      each.track === id || each.identity === identity ? each.shown.map(({ from }) => from) : [],
+      each.track === id || each.identity === identity ? presenceOf(each).map(({ from }) => from) : [],
     );
     for (const momentMs of [timeMs, ...moments]) {
       const found = this.moversAt(momentMs).find(({ track }) => isIt(track));
@@ -94,4 +103,4 @@ export class Recording {
   }
 }
 
-export const NO_RECORDING = new Recording([], 0, 0);
+export const NO_RECORDING = new Recording([]);

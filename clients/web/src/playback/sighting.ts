@@ -24,5 +24,5 @@ export async function fetchSighting(
   const stepMs = Math.ceil((toMs - fromMs) / MOST_POSITIONS);
   const query = `identity=${encodeURIComponent(identity)}&${span}&step_ms=${stepMs}`;
   const { tracks } = (await read(`/v1/history?${query}`)) as History;
-  return new Recording(tracks, stepMs, toMs).locate(id, identity, momentMs);
+  return new Recording(tracks).locate(id, identity, momentMs);
 }

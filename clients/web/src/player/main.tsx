@@ -51,7 +51,7 @@ const [about, alerts, actions, ...pages] = [...document.querySelectorAll('script
 const tracks = new Map<string, RecordedTrack>();
 for (const page of pages) addPage(tracks, page);
 const frozen = pages.flatMap((page) => page.frozen ?? []);
-const recording = new Recording([...tracks.values()], 1000, about.to, frozen);
+const recording = new Recording([...tracks.values()], frozen);
 
 function actionText({ by, action, text, into, identity, for_s = 0 }: Action): string {
   const shelving = for_s > 0 ? `shelved for ${durationText(for_s * 1000)}` : 'unshelved';

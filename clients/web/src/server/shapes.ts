@@ -158,8 +158,12 @@ export interface Span {
 export interface RecordedTrack extends Pick<TrackUpdate, 'track' | 'into' | 'kind' | 'identity' | 'name' | 'callsign'> {
   /** When it was on the screens, and in the box. */
   shown: Span[];
+  /** When it was in the box, also between two positions. A node of 0.13.0 does not say. */
+  present?: Span[];
+  /** The parts of that in which it waits at its last position. */
+  waits?: Span[];
   unconfirmed_during?: Span[];
-  /** When it passed through the box between two positions, and left none there. */
+  /** The legs by which it came, went or passed through, and when each was in the box. */
   crossings?: (Span & { points: TrailPoint[] })[];
   points: TrailPoint[];
   /** The nearest positions outside the period. */

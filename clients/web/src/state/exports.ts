@@ -13,6 +13,7 @@ import { token } from './session';
 import { camera, selectedId } from './store';
 
 const INCIDENT_TIMEOUT_MS = 30 * 60_000;
+const ALERTS_TIMEOUT_MS = 60_000;
 
 export const exported = viewNotice();
 
@@ -35,12 +36,7 @@ async function report(saving: Promise<string>): Promise<void> {
 export const download = (format: ExportFormat, summary: Summary) =>
   report(saveTracks(format, period.peek() ?? summary));
 
-export const downloadAlerts = (list: AlertList, fromMs: number, toMs: number) =>
-  report(
-    save(new Blob([JSON.stringify(list)]), 'json', fromMs, `from=${Math.floor(fromMs)}&to=${Math.floor(toMs)}`).then(
-      () => `Saved ${countOf(list.alerts.length, 'alert')}.`,
-    ),
-  );
+export const downloadAlerts = (wanted: Period) => report(saveAlerts(wanted));
 
 /** All that is kept of the selected track, or else those of the period in the area on the screen. */
 export const downloadObservations = (summary: Summary) => report(saveObservations(period.peek() ?? summary));
@@ -76,6 +72,15 @@ async function saveTracks(format: ExportFormat, wanted: Period): Promise<string>
   await save(file, format, fromMs, queryOf(area, outcome));
   const cut = rest ? ` The file is full at ${dateText(toMs)}: export the rest from then.` : '';
   return `Saved ${countOf(tracks, 'track')}, with one position in ${durationText(stepMs)} at most.${cut}`;
+}
+
+/** Read anew, since alerts are acknowledged and closed after their period has been loaded. */
+async function saveAlerts({ fromMs, toMs }: Period): Promise<string> {
+  const query = `from=${Math.floor(fromMs)}&to=${Math.floor(toMs)}`;
+  const list = await askAny<AlertList>(`/v1/alerts?${query}`, undefined, ALERTS_TIMEOUT_MS);
+  await save(new Blob([JSON.stringify(list)]), 'json', fromMs, query);
+  const lacks = list.missing_shards?.length || list.gaps?.length ? ' Some of this period may be missing.' : '';
+  return `Saved ${countOf(list.alerts.length, 'alert')}.${lacks}`;
 }
 
 async function saveObservations(wanted: Period): Promise<string> {

@@ -56,7 +56,7 @@ export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
               </option>
             ))}
           </select>
-          <button onClick={() => void downloadAlerts(reply, fromMs, toMs)}>Export alerts</button>
+          <button onClick={() => void downloadAlerts({ fromMs, toMs })}>Export alerts</button>
         </>
       )}
     </>

@@ -157,6 +157,17 @@ test('GDAL opens a GeoJSON export, which ends with the period and is cut at the 
   expect(read).toMatch(/MULTILINESTRING \(\(179\.9.*,180(\.0)? [^,]*\),\(-180(\.0)? .*,-179\.9/);
 });
 
+test('an export of alerts has what was done since the period was loaded', async () => {
+  const page = await desk.open(at(CALLER, times.calm));
+  await soon(textOf(page, '.past-alerts')).toContain('Alerts: 1');
+  const [call] = (await desk.cluster.read<AlertList>('/v1/alerts')).alerts;
+  await desk.cluster.save(
+    `/v1/alerts/${call?.alert}`,
+    JSON.stringify({ action: 'acknowledge', version: call?.version }),
+  );
+  expect((JSON.parse(await exported(page, 'Export alerts')) as AlertList).alerts[0]?.acknowledged).toBeDefined();
+});
+
 test("a track's export claims no expiry on a new cluster, and says what it leaves out", async () => {
   const page = await desk.open(`${at(CALLER, times.calm)}&track=${await desk.trackOf(CALLER.identity)}`);
   await exported(page, "Export this track's observations");

@@ -5,7 +5,7 @@ import { exportTracks } from '../../src/playback/export';
 import { fetchExcerpt, fetchRecording } from '../../src/playback/history';
 import { fetchObservations } from '../../src/playback/observations';
 import { Recording } from '../../src/playback/recording';
-import type { History, RecordedTrack, TrailPoint } from '../../src/server/shapes';
+import type { History, RecordedTrack, Span, TrailPoint } from '../../src/server/shapes';
 
 const at = (seconds: number, lon: number): TrailPoint => [seconds * 1000, -39, lon, 0, 90, null];
 const lonsAt = (recording: Recording, seconds: number) =>
@@ -15,7 +15,11 @@ const span = (fromS: number, toS: number) => ({ from: fromS * 1000, to: toS * 10
 
 test('a track moves between its positions, and is there just while it was shown', () => {
   const points = [at(10, 23), at(20, 23.01), at(100, 24), at(900, 25)];
-  const recording = new Recording([{ track: 'a', points, shown: [span(10, 22), span(100, 902)] }], 2000, 999_000);
+  const [shown, waits] = [
+    [span(10, 22), span(100, 902)],
+    [span(20, 22), span(100, 902)],
+  ];
+  const recording = new Recording([{ track: 'a', points, shown, present: shown, waits }]);
   const seen = [5, 15, 21, 50, 800, 900, 910].map((seconds) => lonsAt(recording, seconds));
   expect(seen).toEqual([[], ['23.005'], ['23.010'], [], ['24.000'], ['25.000'], []]);
 });
@@ -31,7 +35,7 @@ test('ships are there at both ends of the period, under the identity that they h
     { track: 'b', shown, identity: 'mmsi:3', before: at(-400, 24), points: [] },
     { track: 'c', shown: [span(50, 52)], points: [at(50, 25)] },
   ];
-  const recording = new Recording(tracks, 2000, 100_000);
+  const recording = new Recording(tracks);
   const seenAt = (seconds: number) => recording.moversAt(seconds * 1000).map(({ track }) => track.identity);
   expect([10, 100].map(seenAt)).toEqual([
     ['mmsi:1', 'mmsi:3'],
@@ -41,13 +45,13 @@ test('ships are there at both ends of the period, under the identity that they h
 
 test('a ship that passes through between two reports is drawn on its way', () => {
   const crossings = [{ ...span(100, 140), points: [at(0, 23), at(240, 23.024)] }];
-  const recording = new Recording([{ track: 'a', points: [], shown: [], crossings }], 1000, 999_000);
+  const recording = new Recording([{ track: 'a', points: [], shown: [], crossings }]);
   expect([90, 120, 150].map((seconds) => lonsAt(recording, seconds))).toEqual([[], ['23.012'], []]);
 });
 
 test('the selection follows a merge when the playhead reaches it', () => {
   const merged = { track: 'a', into: 'b', shown: [span(10, 22)], points: [at(10, 23), at(20, 23)] };
-  const recording = new Recording([merged], 2000, 100_000);
+  const recording = new Recording([merged]);
   expect([15_000, 25_000].map((timeMs) => recording.survivorOf('a', timeMs))).toEqual(['a', 'b']);
 });
 
@@ -93,7 +97,7 @@ test('tracks are drawn as the screens had them: unconfirmed, or struck out while
     { track: 'a', shown: [span(10, 99)], unconfirmed_during: [span(70, 99)], points: [at(10, 23), at(80, 23)] },
     { track: 'b', shown: [span(10, 99)], points: [at(10, 24), at(40, 24)] },
   ];
-  const recording = new Recording(tracks, 2000, 100_000, [span(30, 69)]);
+  const recording = new Recording(tracks, [span(30, 69)]);
   const statesAt = (seconds: number) => recording.moversAt(seconds * 1000).map(({ track }) => track.state);
   expect([20, 50, 75].map(statesAt)).toEqual([
     ['live', 'live'],
@@ -130,11 +134,24 @@ test('an export asks for just its area, and has both ends of a way through it, o
 
 test('a ship that seldom reports sails out of the area, and is exported only while it is still there', async () => {
   const tracks = [{ track: 'a', before: at(0, 23), points: [], exits: [at(180, 23.018)], shown: [span(0, 179)] }];
-  expect(lonsAt(new Recording(tracks, 1000, 900_000), 90)).toEqual(['23.009']);
+  expect(lonsAt(new Recording(tracks), 90)).toEqual(['23.009']);
+  const exportedWith = async (present: Span[]) => {
+    const ask = () => Promise.resolve({ oldest: 0, newest: 900_000, tracks: tracks.map((it) => ({ ...it, present })) });
+    return (await fetchExcerpt(ask, [22.99, -39.01, 23.01, -38.99], { fromMs: 90_000, toMs: 170_000 })).excerpt.length;
+  };
+  expect([await exportedWith([span(90, 100)]), await exportedWith([])]).toEqual([1, 0]);
+});
+
+test('a ship is drawn and exported on the leg by which it enters, and is not reckoned beyond its last position', async () => {
+  const last: TrailPoint = [240_000, -39, 23.024, 10, 90, null];
+  const crossings = [{ ...span(100, 240), points: [at(0, 23), last] }];
+  const times = { shown: [span(240, 315)], present: [span(100, 315)], waits: [span(240, 315)] };
+  const tracks = [{ track: 'a', identity: 'mmsi:1', points: [last], crossings, ...times }];
+  const recording = new Recording(tracks);
+  expect([90, 120, 300].map((seconds) => lonsAt(recording, seconds))).toEqual([[], ['23.012'], ['23.024']]);
   const ask = () => Promise.resolve({ oldest: 0, newest: 900_000, tracks });
-  const exportedFrom = async (fromMs: number) =>
-    (await fetchExcerpt(ask, [22.99, -39.01, 23.01, -38.99], { fromMs, toMs: 170_000 })).excerpt.length;
-  expect([await exportedFrom(90_000), await exportedFrom(110_000)]).toEqual([1, 0]);
+  const { excerpt } = await fetchExcerpt(ask, [23.01, -39.01, 23.03, -38.99], { fromMs: 1000, toMs: 600_000 });
+  expect(await exportTracks(excerpt, 'csv').text()).toMatch(/,-39,23,.*,false,true\r\n.*,23.024,.*,false,false\r\n$/);
 });
 
 const plain = { beforePeriod: false };

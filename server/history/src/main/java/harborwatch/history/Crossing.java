@@ -5,7 +5,7 @@ import harborwatch.model.Bbox;
 import java.util.Optional;
 
 /**
- * The straight way between two successive points of a track, which takes it through a box where no screen shows it.
+ * The straight way between two successive points of a track, which takes it into, out of or through a box.
  *
  * @param inside when the track was in the box, at a steady speed
  */
@@ -30,13 +30,17 @@ public record Crossing(Period inside, Point start, Point end) {
 
     /** Only if it begins outside. */
     static Optional<Crossing> of(Point start, Point end, Bbox box) {
-        return start.isIn(box) ? Optional.empty() : within(start, end, box);
+        return start.isIn(box) || end.time() - start.time() > LONGEST_MS ? Optional.empty() : within(start, end, box);
     }
 
     static Optional<Crossing> within(Point start, Point end, Bbox box) {
         long gapMs = end.time() - start.time();
-        if (gapMs <= 0 || gapMs > LONGEST_MS) {
+        if (gapMs <= 0) {
             return Optional.empty();
+        }
+        // A box as wide as the world has no edge at the antimeridian.
+        if (start.isIn(box) && end.isIn(box)) {
+            return Optional.of(new Crossing(new Period(start.time(), end.time()), start, end));
         }
         double halfHeight = ((double) box.northE7() - box.southE7()) / 2;
         double halfWidth = ((double) box.eastE7() - box.westE7() + (box.crossesAntimeridian() ? TURN_E7 : 0)) / 2;

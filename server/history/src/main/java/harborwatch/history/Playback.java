@@ -17,9 +17,9 @@ import java.util.stream.Stream;
  * @param tracks as they were then, with their points, and the nearest one before and after where there is one
  * @param shown by track, when it was on the screens and in the area
  * @param unconfirmed by track, the parts of that time in which it was not vouched for
- * @param crossings by track, for those that passed through the area between two points
+ * @param ways by track
  * @param distress by track, for those that had any
- * @param ways by track, as {@link Presence#runs}
+ * @param runs by track, as {@link Presence#runs}
  */
 public record Playback(
         Gaps.Missing missing,
@@ -30,11 +30,15 @@ public record Playback(
         List<Chunk> tracks,
         Map<Long, List<Period>> shown,
         Map<Long, List<Period>> unconfirmed,
-        Map<Long, List<Crossing>> crossings,
+        Map<Long, Way> ways,
         Map<Long, List<Distress>> distress,
-        Map<Long, List<List<Point>>> ways) {
+        Map<Long, List<List<Point>>> runs) {
     public List<Period> gaps() {
         return missing.periods();
+    }
+
+    public Way wayOf(Chunk track) {
+        return ways.getOrDefault(track.id(), Way.NONE);
     }
 
     public Playback alsoFrozen(Stream<Period> more) {
@@ -47,9 +51,9 @@ public record Playback(
                 tracks,
                 shown,
                 unconfirmed,
-                crossings,
+                ways,
                 distress,
-                ways);
+                runs);
     }
 
     public long oldest() {

@@ -88,18 +88,18 @@ final class PlaybackSearch {
             long lastMs = Chunk.lastTimeOf(track.points());
             var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
             List<Period> shown = presence.shownIn(span);
-            List<Crossing> crossings = presence.crossings(box, span, track.points());
+            Way way = presence.wayIn(box, span, track.points(), stepMs);
             // Late reports also give points to a time at which their track was on no screen.
-            if (!shown.isEmpty() || !crossings.isEmpty()) {
+            if (!shown.isEmpty() || !way.legs().isEmpty()) {
                 playback.tracks()
                         .add(presence.phaseAt(to)
                                 .map(phase -> inPhase(track, phase))
                                 .orElse(track));
                 putIfAny(playback.shown(), track, shown);
                 putIfAny(playback.unconfirmed(), track, presence.unconfirmedIn(span));
-                putIfAny(playback.crossings(), track, crossings);
-                putIfAny(playback.ways(), track, presence.runs(track.points()));
-                putIfAny(playback.distress(), track, presence.emergenciesIn(span));
+                playback.ways().put(track.id(), way);
+                putIfAny(playback.runs(), track, presence.runs(track.points()));
+                putIfAny(playback.distress(), track, presence.emergenciesIn(span, way.present()));
             }
         }
         return playback;

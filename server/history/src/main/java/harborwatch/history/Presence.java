@@ -10,12 +10,14 @@ import harborwatch.model.Status;
 import harborwatch.model.TrailSpacing;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ final class Presence {
         }
     }
 
-    /** The track was on the screens and in the area. */
+    /** A time that the track spent in one phase. */
     private record Showing(Period period, Phase phase) {}
 
     private final List<Phase> phases = new ArrayList<>(1);
@@ -194,55 +196,80 @@ final class Presence {
                 .map(Showing::period));
     }
 
-    /**
-     * The ways that took the track through the box in a span without leaving a point there. They lie between two stays,
-     * which may be two shards'.
-     *
-     * @param path its points in the box, with the nearest after the span
-     */
-    List<Crossing> crossings(Bbox box, Period span, List<Point> path) {
-        stays.sort(Comparator.comparingLong(Stay::first));
+    /** @param path its points in the box, one a step, with the nearest on either side of the span */
+    Way wayIn(Bbox box, Period span, List<Point> path, long stepMs) {
+        List<Period> shown = shownIn(span);
+        List<Period> onScreen = timesOf(Phase::isOnScreen);
+        long endedAt = timesOf(phase -> phase.status().isFinal()).stream()
+                .mapToLong(Period::from)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        List<Period> silences = silences();
+        Set<Long> inside = path.stream().map(Point::time).collect(Collectors.toSet());
+        var legs = new ArrayList<Way.Leg>();
         var crossings = new ArrayList<Crossing>();
-        Stay before = null;
-        for (Stay next : stays) {
-            if (before != null
-                    && !before.isInside()
-                    && phaseAt(before.last).filter(Phase::isOnScreen).isPresent()) {
-                Point start = before.outerEnds.getLast();
-                Stream.concat(
-                                next.outerEnds.stream(),
-                                path.stream()
-                                        .filter(point -> point.time() <= next.first
-                                                && point.time() > start.time()
-                                                // A stall can hold a point of the span up until after it.
-                                                && next.first > span.to()))
-                        .findFirst()
-                        .flatMap(end -> Crossing.of(start, end, box))
-                        .filter(crossing -> crossing.inside().overlaps(span))
-                        .ifPresent(crossings::add);
+        for (List<Point> run : runs(path)) {
+            for (int at = 0; at < run.size(); at++) {
+                Point start = run.get(at);
+                Point end = at + 1 < run.size() ? run.get(at + 1) : start;
+                var until = new Period(start.time(), end.equals(start) ? Long.MAX_VALUE : end.time() - 1);
+                long gapMs = end.time() - start.time();
+                // Points that the step has left out may lie between the two.
+                boolean isJoined = gapMs <= Crossing.LONGEST_MS
+                        || (gapMs <= Crossing.LONGEST_MS + stepMs
+                                && until.within(silences).isEmpty());
+                // A point in the box that is not inside had an identity that was not asked for.
+                boolean isKnown = (inside.contains(start.time()) || !start.isIn(box))
+                        && (inside.contains(end.time()) || !end.isIn(box));
+                if (gapMs == 0 || !isJoined || !isKnown) {
+                    if (inside.contains(start.time())) {
+                        until.within(shown).forEach(during -> legs.add(new Way.Leg(start, start, during)));
+                    }
+                    continue;
+                }
+                List<Period> seen = until.within(onScreen);
+                Crossing leg = Crossing.within(start, end, box).orElse(null);
+                if (seen.isEmpty() || leg == null) {
+                    continue;
+                }
+                Period during = new Period(seen.getFirst().from(), Math.min(until.to(), endedAt - 1))
+                        .intersection(leg.inside())
+                        .intersection(span);
+                if (during.from() <= during.to()) {
+                    legs.add(new Way.Leg(start, end, during));
+                    if (!start.isIn(box) || (!end.isIn(box) && leg.inside().to() < span.to()) || shown.isEmpty()) {
+                        crossings.add(leg);
+                    }
+                }
             }
-            before = before == null || next.last > before.last ? next : before;
         }
-        return crossings.isEmpty() && showings(span).isEmpty()
-                ? hiddenLeg(box, span, path).stream().toList()
-                : crossings;
+        List<Period> doubted = timesOf(phase -> phase.isUnconfirmed() || !phase.isOnScreen());
+        return new Way(
+                legs, crossings, Period.union(legs.stream().flatMap(leg -> leg.during().within(doubted).stream())));
     }
 
-    /** The way on from a point in the box, of a track that left the screens before the span and was heard again. */
-    private Optional<Crossing> hiddenLeg(Bbox box, Period span, List<Point> path) {
-        if (path.isEmpty()
-                || path.getFirst().time() >= span.from()
-                || phaseAt(path.getFirst().time()).filter(Phase::isOnScreen).isEmpty()) {
-            return Optional.empty();
-        }
-        Point start = path.getFirst();
-        return runs(path).stream()
-                .flatMap(List::stream)
-                .filter(point -> point.time() > start.time())
-                .findFirst()
-                .filter(end -> end.time() - start.time() > UNBROKEN_MS)
-                .flatMap(end -> Crossing.within(start, end, box))
-                .filter(leg -> leg.inside().overlaps(span));
+    private List<Period> timesOf(Predicate<Phase> isWanted) {
+        return Period.union(spells().filter(spell -> isWanted.test(spell.phase)).map(Showing::period));
+    }
+
+    /** Each phase with all its time, wherever the track was. */
+    private Stream<Showing> spells() {
+        List<Phase> ordered = Phase.inOrder(phases);
+        return IntStream.range(0, ordered.size()).mapToObj(at -> {
+            long next = at + 1 < ordered.size() ? ordered.get(at + 1).since() : Long.MAX_VALUE;
+            return new Showing(new Period(ordered.get(at).since(), next - 1), ordered.get(at));
+        });
+    }
+
+    /** The times between two successive points that are too far apart to be joined. */
+    private List<Period> silences() {
+        return new Period(0, Long.MAX_VALUE - 1)
+                        .without(stays.stream()
+                                .map(stay -> new Period(stay.first, stay.last))
+                                .toList())
+                        .stream()
+                        .filter(gap -> gap.to() - gap.from() + 2 > Crossing.LONGEST_MS)
+                        .toList();
     }
 
     /**
@@ -256,13 +283,25 @@ final class Presence {
         var points = new TreeMap<Long, Point>();
         stays.forEach(stay -> stay.outerEnds.forEach(point -> points.put(point.time(), point)));
         path.forEach(point -> points.put(point.time(), point));
-        Set<List<Point>> detours = stays.stream().map(Stay::outerEnds).collect(Collectors.toSet());
+        var detours = new HashMap<Long, Long>();
+        stays.stream()
+                .filter(stay -> !stay.isInside())
+                .forEach(stay -> detours.merge(
+                        stay.outerEnds.getFirst().time(),
+                        stay.outerEnds.getLast().time(),
+                        Math::max));
+        Set<Long> inside = path.stream().map(Point::time).collect(Collectors.toSet());
         var runs = new ArrayList<List<Point>>();
+        long outsideUntil = Long.MIN_VALUE;
         for (Point point : points.values()) {
-            if (runs.isEmpty() || detours.contains(List.of(runs.getLast().getLast(), point))) {
+            // The stays of two shards can overlap.
+            if (runs.isEmpty() || (point.time() <= outsideUntil && !inside.contains(point.time()))) {
                 runs.add(new ArrayList<>());
             }
             runs.getLast().add(point);
+            outsideUntil = inside.contains(point.time())
+                    ? Long.MIN_VALUE
+                    : Math.max(outsideUntil, detours.getOrDefault(point.time(), Long.MIN_VALUE));
         }
         return runs;
     }
@@ -290,9 +329,13 @@ final class Presence {
     }
 
     /** Those that touch the span. They keep their beginnings, as far as those are known. */
-    List<Distress> emergenciesIn(Period span) {
+    List<Distress> emergenciesIn(Period span, List<Period> present) {
+        Stream<Showing> onItsWay = spells().filter(spell -> spell.phase.isOnScreen())
+                .flatMap(spell -> spell.period.within(present).stream().map(part -> new Showing(part, spell.phase)));
         var spells = new ArrayList<Distress>();
-        for (Showing next : showings(new Period(0, span.to()))) {
+        for (Showing next : Stream.concat(showings(new Period(0, span.to())).stream(), onItsWay)
+                .sorted(Comparator.comparingLong(showing -> showing.period.from()))
+                .toList()) {
             if (next.phase.emergency() != Emergency.NONE) {
                 var spell = new Distress(next.phase.emergency(), next.period.from(), next.period.to());
                 if (!spells.isEmpty()
@@ -309,16 +352,15 @@ final class Presence {
 
     /** In order of time. */
     private List<Showing> showings(Period span) {
-        List<Phase> ordered = Phase.inOrder(phases);
         stays.sort(Comparator.comparingLong(Stay::first));
         var showings = new ArrayList<Showing>();
-        for (int p = 0; p < ordered.size(); p++) {
-            Phase phase = ordered.get(p);
-            long phaseEnd = p + 1 < ordered.size() ? ordered.get(p + 1).since() - 1 : Long.MAX_VALUE;
+        for (Showing spell : spells().toList()) {
+            Phase phase = spell.phase;
             for (int s = 0; s < stays.size() && phase.isOnScreen(); s++) {
                 Stay stay = stays.get(s);
                 long from = Math.max(span.from(), Math.max(phase.since(), stay.first));
-                long to = Math.min(Math.min(span.to(), phaseEnd), Math.min(stay.silentUntil(phase), leftAt(s)));
+                long to =
+                        Math.min(Math.min(span.to(), spell.period.to()), Math.min(stay.silentUntil(phase), leftAt(s)));
                 if (stay.isInside() && from <= to) {
                     showings.add(new Showing(new Period(from, to), phase));
                 }

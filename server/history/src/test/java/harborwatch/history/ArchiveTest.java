@@ -932,7 +932,8 @@ class ArchiveTest {
                 + Lists.transform(
                         playback.distress().getOrDefault(track.id(), List.of()),
                         spell -> new Period(Math.max(from, spell.from()), spell.to()))
-                + Lists.transform(playback.crossings().getOrDefault(track.id(), List.of()), Crossing::inside);
+                + Lists.transform(playback.wayOf(track).crossings(), Crossing::inside)
+                + playback.wayOf(track).present();
     }
 
     private static String text(Chunk track) {

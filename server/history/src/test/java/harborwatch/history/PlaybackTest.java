@@ -148,6 +148,16 @@ final class PlaybackTest {
                 assertThat(playback.shown().get(ship.id))
                         .as(what)
                         .isEqualTo(shown.isEmpty() ? null : Period.union(shown.stream()));
+                // It is also in distress on the part of its way that was in the box before its report was.
+                for (Period part :
+                        playback.ways().getOrDefault(ship.id, Way.NONE).present()) {
+                    for (int moment = from; moment <= to; moment++) {
+                        Seen seen = requireNonNull(screens.get(moment).get(ship.id));
+                        if (seen.status == Status.LIVE && seen.emergency != Emergency.NONE) {
+                            inDistress.add(new Period(at(moment), at(moment + 1) - 1).intersection(part));
+                        }
+                    }
+                }
                 assertThat(playback.distress().getOrDefault(ship.id, List.of()).stream()
                                 .map(spell -> new Period(Math.max(at(from), spell.from()), spell.to())))
                         .as(what)
@@ -720,7 +730,7 @@ final class PlaybackTest {
         }
         Bbox box = Bbox.ofDegrees(22.999, 38.999, 23.003, 39.001);
         Bbox cable = Bbox.ofDegrees(22.999, 38.999, 23.001, 39.001);
-        List<List<Point>> ways = play(box, 0, 99, 1).ways().getOrDefault(1L, List.of());
+        List<List<Point>> ways = play(box, 0, 99, 1).runs().getOrDefault(1L, List.of());
         assertThat(ways).isNotEmpty();
         assertThat(ways.stream()
                         .flatMap(way -> IntStream.range(1, way.size())

@@ -82,8 +82,8 @@ paths:
                         kind: {type: string}
                         identity: {type: string}
                         name: {type: string}
-                        first: {type: integer, format: int64}
-                        last: {type: integer, format: int64}
+                        first: {type: integer, format: int64, description: "When it came in or crossed, on its way between two points."}
+                        last: {type: integer, format: int64, description: When it last left.}
                         lat: {type: number, description: At `first`.}
                         lon: {type: number}
                         least_speed_mps: {type: number}

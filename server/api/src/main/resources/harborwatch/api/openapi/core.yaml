@@ -196,12 +196,22 @@ paths:
                               description: When the track was on the screens, with its last position in the box.
                               type: array
                               items: {$ref: '#/components/schemas/Period'}
+                            present:
+                              description: >-
+                                When it was in the box. Between two points up to 380 s apart, it is on the straight line from one to the
+                                other. Otherwise it waits at its last, for as long as it was shown.
+                              type: array
+                              items: {$ref: '#/components/schemas/Period'}
+                            waits:
+                              description: The parts of `present` in which it waits at its last point.
+                              type: array
+                              items: {$ref: '#/components/schemas/Period'}
                             unconfirmed_during:
-                              description: The parts of `shown` in which it was unconfirmed.
+                              description: The parts of `shown` and `present` in which it was unconfirmed, or off the screens.
                               type: array
                               items: {$ref: '#/components/schemas/Period'}
                             crossings:
-                              description: When its way between two points was in the box, though no point showed it there in the period.
+                              description: The legs by which it came, went or passed through, and when each was in the box.
                               type: array
                               items:
                                 type: object
@@ -211,7 +221,7 @@ paths:
                                   to: {type: integer, format: int64}
                                   points: {$ref: '#/components/schemas/Points'}
                             emergencies:
-                              description: When it was shown in distress. In history from before 0.7.0, each end may be a minute out.
+                              description: When it was in distress there. In history from before 0.7.0, each end may be a minute out.
                               type: array
                               items:
                                 type: object

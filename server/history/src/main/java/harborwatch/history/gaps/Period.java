@@ -52,6 +52,17 @@ public record Period(long from, long to) {
         return new Period(Math.max(from, other.from), Math.min(to, other.to));
     }
 
+    /** Its parts in some periods that are in order. */
+    public List<Period> within(List<Period> others) {
+        var parts = new ArrayList<Period>(1);
+        for (Period other : others) {
+            if (overlaps(other)) {
+                parts.add(intersection(other));
+            }
+        }
+        return parts;
+    }
+
     /** What is left of it, in order. */
     public List<Period> without(List<Period> others) {
         var left = new ArrayList<Period>();

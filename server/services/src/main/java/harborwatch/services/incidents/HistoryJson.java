@@ -9,6 +9,7 @@ import harborwatch.history.Distress;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
+import harborwatch.history.Way;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
@@ -20,6 +21,7 @@ import harborwatch.services.names.NameDirectory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Trails and playback as JSON: a track is its newest update with a list of points. */
@@ -29,6 +31,8 @@ public final class HistoryJson {
     private static final byte[] AFTER = literal(",\"after\":");
     private static final byte[] IDENTITIES = literal(",\"identities\":");
     private static final byte[] SHOWN = literal(",\"shown\":[");
+    private static final byte[] PRESENT = literal(",\"present\":[");
+    private static final byte[] WAITS = literal(",\"waits\":[");
     private static final byte[] UNCONFIRMED = literal(",\"unconfirmed_during\":[");
     private static final byte[] FROM = literal("{\"from\":");
     private static final byte[] TO = literal(",\"to\":");
@@ -88,12 +92,17 @@ public final class HistoryJson {
             writeIdentities(out, points);
             writeEmergencies(out, playback.distress().getOrDefault(track.id(), List.of()));
             writePeriods(out.put(SHOWN), playback.shown().getOrDefault(track.id(), List.of()));
-            List<Period> unconfirmed = playback.unconfirmed().get(track.id());
-            if (unconfirmed != null) {
-                writePeriods(out.put(UNCONFIRMED), unconfirmed);
-            }
-            writeCrossings(out, playback.crossings().getOrDefault(track.id(), List.of()));
-            writeExits(out, points, playback.ways().getOrDefault(track.id(), List.of()));
+            Way way = playback.wayOf(track);
+            writePeriods(out.put(PRESENT), way.present());
+            writeAny(out, WAITS, way.waits());
+            writeAny(
+                    out,
+                    UNCONFIRMED,
+                    Period.union(Stream.concat(
+                            playback.unconfirmed().getOrDefault(track.id(), List.of()).stream(),
+                            way.unconfirmed().stream())));
+            writeCrossings(out, way.crossings());
+            writeExits(out, points, playback.runs().getOrDefault(track.id(), List.of()));
             if (!points.isEmpty() && points.getFirst().time() < playback.coveredFrom()) {
                 writePoint(out.put(BEFORE), points.getFirst());
                 points = points.subList(1, points.size());
@@ -168,11 +177,11 @@ public final class HistoryJson {
         }
     }
 
-    private static void writeExits(JsonBytes out, List<Point> inside, List<List<Point>> ways) {
+    private static void writeExits(JsonBytes out, List<Point> inside, List<List<Point>> runs) {
         var exits = new ArrayList<Point>();
         int next = 0;
         boolean wasInside = false;
-        for (Point point : Iterables.concat(ways)) {
+        for (Point point : Iterables.concat(runs)) {
             boolean isInside = next < inside.size() && inside.get(next).time() == point.time();
             if (wasInside && !isInside) {
                 exits.add(point);
@@ -182,6 +191,12 @@ public final class HistoryJson {
         }
         if (!exits.isEmpty()) {
             writePoints(out.put(literal(",\"exits\":")), exits);
+        }
+    }
+
+    private static void writeAny(JsonBytes out, byte[] opening, List<Period> periods) {
+        if (!periods.isEmpty()) {
+            writePeriods(out.put(opening), periods);
         }
     }
 

@@ -4,16 +4,15 @@ import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.history.Chunk;
-import harborwatch.history.Crossing;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
+import harborwatch.history.Way;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.Kind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds in trails when tracks were in a shape, or went through it, at a speed between two others. */
@@ -22,7 +21,7 @@ public record Passages(Shape shape, double overMps, double underMps) {
     /** A long leg is not quite the same line on the globe as on the map. */
     private static final double MARGIN_M = 100;
 
-    /** All of one track's times there. {@code first} is its position then, or where its leg began in the span if it only passed through. */
+    /** All of one track's times there. {@code first} is when and where it came in, or its place as the span began. */
     public record Passage(
             long track,
             Kind kind,
@@ -47,66 +46,62 @@ public record Passages(Shape shape, double overMps, double underMps) {
     }
 
     public List<Passage> in(Playback past) {
-        var span = new Period(past.coveredFrom(), past.coveredTo());
         Bbox box = shape.box(1);
-        var passages = new ArrayList<Passage>();
-        for (Chunk trail : past.tracks()) {
-            var search = new Search(trail, past.shown().getOrDefault(trail.id(), List.of()), span, box);
-            past.ways().getOrDefault(trail.id(), List.of()).stream()
-                    .flatMap(way -> IntStream.range(0, way.size())
-                            .mapToObj(at -> from(way.get(at), at + 1 < way.size() ? way.get(at + 1) : null, search)))
-                    .flatMap(Optional::stream)
-                    .reduce(Passage::and)
-                    .ifPresent(passages::add);
-        }
-        return passages;
+        return past.tracks().stream()
+                .flatMap(trail -> past.wayOf(trail).legs().stream()
+                        .flatMap(leg -> on(leg, trail, box).stream())
+                        .reduce(Passage::and)
+                        .stream())
+                .toList();
     }
 
-    private record Search(Chunk trail, List<Period> shown, Period span, Bbox box) {
-        Passage passage(Point first, long lastMs, double speedMps) {
-            // A point outside the playback's box has no identity of its own.
-            return new Passage(
-                    trail.id(),
-                    trail.last().kind(0),
-                    first,
-                    lastMs,
-                    speedMps,
-                    first.identity() == null ? trail.identity() : first.identity());
-        }
-    }
-
-    /** As in a playback, a track was on its way to its next position, or with none soon, at its last for as long as that was shown. */
-    private Optional<Passage> from(Point point, @Nullable Point next, Search search) {
-        Period span = search.span;
-        if (point.time() > span.to() || (next != null && next.time() <= span.from())) {
-            return Optional.empty();
-        }
-        boolean isShown =
-                span.contains(point.time()) || search.shown.stream().anyMatch(period -> period.contains(span.from()));
-        long time = Math.max(span.from(), point.time());
-        Point then = next == null || time == point.time() || next.time() - point.time() > Crossing.LONGEST_MS
-                ? point.at(time)
-                : point.onWayTo(next, time);
-        if (isShown && isInside(point, search.box) && isInside(then, search.box)) {
-            return Optional.of(search.passage(then, time, point.speedMps())).filter(this::isWanted);
-        }
-        if (next == null
-                || next.time() - point.time() > Crossing.LONGEST_MS
-                || (span.contains(next.time()) && isInside(next, search.box))) {
-            return Optional.empty();
-        }
-        Period part = withinHeights(point, next).intersection(span);
+    private Optional<Passage> on(Way.Leg leg, Chunk trail, Bbox box) {
+        Period part = withinHeights(leg).intersection(leg.during());
         if (part.from() > part.to()) {
             return Optional.empty();
         }
-        Point start = point.onWayTo(next, part.from());
-        return Optional.of(
-                        search.passage(start, part.to(), point.metresTo(next) * 1_000 / (next.time() - point.time())))
-                .filter(passage -> isWanted(passage) && touches(start, point.onWayTo(next, part.to()), search.box));
+        Point start = leg.at(part.from());
+        // A leg ends just before the next begins, and a line can lie in between.
+        Point end = leg.at(part.to() + 1);
+        if (!touches(start, end, box)) {
+            return Optional.empty();
+        }
+        double speedMps = speedOn(leg, box);
+        if (speedMps <= overMps || speedMps >= underMps) {
+            return Optional.empty();
+        }
+        long first = isOver(start, box) ? part.from() : firstTime(part, time -> touches(start, leg.at(time + 1), box));
+        long last = isOver(end, box) ? part.to() : firstTime(part, time -> !touches(leg.at(time + 1), end, box));
+        // A point outside the playback's box has no identity of its own.
+        String identity = start.identity() == null ? trail.identity() : start.identity();
+        return Optional.of(new Passage(
+                trail.id(), trail.last().kind(0), leg.at(first), Math.max(first, last), speedMps, identity));
     }
 
-    private boolean isWanted(Passage passage) {
-        return passage.leastMps > overMps && passage.leastMps < underMps;
+    /** As it was reported in the shape, or else the leg's mean. */
+    private double speedOn(Way.Leg leg, Bbox box) {
+        if (leg.isWait() || isInside(leg.start(), box)) {
+            return leg.start().speedMps();
+        }
+        return isInside(leg.end(), box)
+                ? leg.end().speedMps()
+                : leg.start().metresTo(leg.end())
+                        * 1_000
+                        / (leg.end().time() - leg.start().time());
+    }
+
+    /** From which a condition holds, or else the period's end. */
+    private static long firstTime(Period period, LongPredicate holds) {
+        long from = period.from();
+        for (long to = period.to(); from < to; ) {
+            long middle = (from + to) / 2;
+            if (holds.test(middle)) {
+                to = middle;
+            } else {
+                from = middle + 1;
+            }
+        }
+        return from;
     }
 
     private boolean isInside(Point point, Bbox box) {
@@ -118,8 +113,10 @@ public record Passages(Shape shape, double overMps, double underMps) {
     }
 
     /** The part of a leg that is between the shape's altitudes, or all of it if its own is unknown. */
-    private Period withinHeights(Point start, Point end) {
-        var whole = new Period(start.time(), end.time());
+    private Period withinHeights(Way.Leg leg) {
+        Point start = leg.start();
+        Point end = leg.end();
+        Period whole = leg.during();
         if (start.altM() == Point.NO_ALTITUDE || end.altM() == Point.NO_ALTITUDE) {
             return whole;
         }

@@ -1,16 +1,19 @@
 package harborwatch.services.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import harborwatch.history.Chunk;
 import harborwatch.history.Playback;
 import harborwatch.history.Point;
+import harborwatch.history.Way;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.TrackRows;
 import harborwatch.services.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PassagesTest {
@@ -23,8 +26,8 @@ class PassagesTest {
 
         assertThat(find(0, "\"radius_m\":100", slowing, ALWAYS))
                 .singleElement()
-                .matches(
-                        found -> found.first().time() == 40_000 && found.lastMs() == 60_000 && found.leastMps() == 0.9);
+                .matches(found ->
+                        found.first().time() == 40_000 && found.lastMs() / 100 == 677 && found.leastMps() == 0.9);
         assertThat(find(0, "\"radius_m\":100", slowing.subList(0, 2), ALWAYS)).isEmpty();
     }
 
@@ -54,9 +57,24 @@ class PassagesTest {
         List<Point> crossing = List.of(at(0, -0.001, 6), at(360, 0.001, 6));
         assertThat(find(0, "", crossing, new Period(170_000, 190_000)))
                 .singleElement()
-                .matches(found -> found.first().time() == 170_000 && found.lastMs() == 190_000);
+                .matches(found -> Math.abs(found.first().time() - 180_000) < 200 && found.lastMs() < 180_200);
         assertThat(find(0, "", crossing, new Period(0, 170_000))).isEmpty();
         assertThat(find(0, "", crossing, new Period(190_000, 400_000))).isEmpty();
+    }
+
+    @Test
+    void aPassageHasItsOwnTimesAndPlaceAndNotThoseOfAReport() {
+        // The zone's edges are 0.0009 degrees from its line.
+        List<Point> through = List.of(at(0, -0.003, 10), at(360, 0.001, 10));
+        List<Point> stopping = List.of(at(0, -0.003, 10), at(270, 0, 10), at(360, 0.001, 10));
+        for (List<Point> points : List.of(through, stopping)) {
+            assertThat(find(0, "\"radius_m\":100", points, ALWAYS))
+                    .extracting(
+                            found -> found.first().time() / 1_000,
+                            found -> Math.round(found.first().lonE6() / 10.0),
+                            found -> found.lastMs() / 1_000)
+                    .containsExactly(tuple(189L, -90L, 350L));
+        }
     }
 
     @Test
@@ -91,6 +109,12 @@ class PassagesTest {
             {"type":"Feature","geometry":{"type":"LineString","coordinates":[[%1$s,-0.1],[%1$s,0.1]]},"properties":{%2$s}}""".formatted(lon, properties);
         var last = new TrackRows(1);
         last.add(7);
+        List<Way.Leg> legs = way.stream()
+                .flatMap(run -> IntStream.range(1, run.size()).mapToObj(at -> {
+                    var whole = new Period(run.get(at - 1).time(), run.get(at).time() - 1);
+                    return new Way.Leg(run.get(at - 1), run.get(at), whole.intersection(span));
+                }))
+                .toList();
         var past = new Playback(
                 Gaps.NONE.ofObservations(0),
                 ALWAYS.to(),
@@ -100,9 +124,9 @@ class PassagesTest {
                 List.of(new Chunk(0, 1, last, List.of(), List.of())),
                 Map.of(7L, List.of(span)),
                 Map.of(),
+                Map.of(7L, new Way(legs, List.of(), List.of())),
                 Map.of(),
-                Map.of(),
-                Map.of(7L, way));
+                Map.of());
         return new Passages(OrderJson.zone("cable", Json.MAPPER.readTree(line)).shape(), -1, underMps).in(past);
     }
 }
