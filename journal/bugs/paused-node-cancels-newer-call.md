@@ -3,6 +3,6 @@
 - State: fixed
 - Kind: distress
 - Found by: an independent test of the known bugs
-- Test: `AlertsTest.aNodeThatWasPausedTakesAllButTheCancellationsThatItCannotDate`
+- Test: `AlertsTest.aCancellationWithNoTimeIsRefusedAndHoldsUpNoOtherEntry`
 
-An entry with no `time` was dated when the node read it. For 6 s after standing still for over a second, a node now answers 503 to such a cancellation, and still takes the body's other entries. The cost is a resend.
+An entry with no `time` was dated when the node read it. A node that had stood still at first answered 503 to such a cancellation. Now [every node refuses it](network-delays-undated-cancellation.md).

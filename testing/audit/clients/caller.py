@@ -73,7 +73,7 @@ class Caller:
                 self._insist(identity, "cancelled", {"time": round(time.time() * 1000)})
                 self._insist(identity, "distress", details)  # A repeat of the old call raises nothing.
             elif manner.endswith("call"):
-                self._call(identity, "cancelled", {})
+                self._insist(identity, "cancelled", {"time": round(time.time() * 1000)})
             else:
                 send(0, nav_status="distress_cancelled")
 

@@ -100,7 +100,7 @@ def call_after_a_close(craft: Craft, stop: Event) -> None:
 
 
 def change_kind(craft: Craft, stop: Event) -> None:
-    craft.call(stop, "epirb")
+    craft.call(stop, "squawk_7600")
     craft.act(stop, "acknowledge")
     craft.call(stop, "distress")
 

@@ -145,7 +145,7 @@ def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty
                     yield Breach("acknowledgement lost", f"{old} to {new}")
             if "shelved" in old and "shelved" not in new and new["priority"] == old["priority"] and not new["closed"]:
                 yield Breach("shelving lost", f"{old} to {new}")
-            if set(_notes(old)) - set(_notes(new)) and len(new["notes"]) < 100:
+            if set(_notes(old)) - set(_notes(new)):
                 yield Breach("note lost", f"{old} to {new}")
         last = history[-1]
         if max(Counter(_notes(last)).values(), default=0) > 1:

@@ -37,6 +37,9 @@ final class Actions {
         }
         // The gateway takes what is meant for a merged alert on to its survivor.
         if (act.note() != null && on.alert.into == 0) {
+            if (!changesState(act, on) && !on.notes.hasRoomFor(act, act.note(), nowMs)) {
+                return Result.FULL;
+            }
             on.notes.sign(act.by(), act.note(), act.version(), act.via(), nowMs);
         }
         if (!on.isOpen() || isOvertaken) {
@@ -55,6 +58,13 @@ final class Actions {
         }
         closeIfDone(on, nowMs);
         return Result.DONE;
+    }
+
+    /** No limit on notes may stand in the way of these. */
+    private static boolean changesState(Act act, Case on) {
+        return on.isOpen()
+                && (act.action() == Action.CLOSE
+                        || (act.action() == Action.ACKNOWLEDGE && on.alert.acknowledged == null));
     }
 
     private static boolean isShelvedAs(Act act, @Nullable Mark shelved, long nowMs) {

@@ -148,9 +148,11 @@ final class Calls {
             Signal earlier = current.asCallByLabelOf(craft, fleet);
             if (isByLabel && earlier == null) {
                 current.ownSaidMs = current.lastOwnCallMs();
+                current.ownEmergency = current.gravestOwnCall();
                 current.noteCallByLabel(call.signal);
             } else if (!isByLabel) {
                 current.ownSaidMs = Math.max(current.ownSaidMs, call.signal.madeMs());
+                current.ownEmergency = Case.graverOf(current.ownEmergency, call.signal.emergency());
                 if (earlier != null) {
                     current.noteCallByLabel(earlier);
                 }
@@ -290,14 +292,7 @@ final class Calls {
         if (signal.type() == Signal.Type.CALL && !current.isCall()) {
             current.becomeCall();
         }
-        if (!current.gist.includes(signal) && current.isCall() && signal.madeMs() < current.saidMs) {
-            current.gist.add(signal.emergency(), null);
-            current.notes.remark(
-                    "%s heard an earlier call: %s."
-                            .formatted(signal.sensor(), signal.emergency().label()),
-                    nowMs);
-            current.escalate(current.alert.priority, nowMs);
-        }
+        current.signal(signal.emergency(), nowMs);
         boolean isRepeat = current.witnesses.haveBrought(signal, nowMs);
         boolean isLatest = !isRepeat && signal.madeMs() >= current.saidMs;
         if (current.alert.doubt == null || isLatest) {
@@ -305,9 +300,6 @@ final class Calls {
         }
         if ((current.alert.isStale || current.alert.isLost) && !isNews(current, signal, nowMs)) {
             return;
-        }
-        if (signal.type() == Signal.Type.CALL && signal.madeMs() >= current.saidMs) {
-            current.signal(signal.emergency(), nowMs);
         }
         if (current.alert.doubt != null && isLatest) {
             current.alert.doubt = null;

@@ -3,7 +3,6 @@ package harborwatch.alerts;
 import harborwatch.alerts.Ending.Order;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
-import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
@@ -21,9 +20,6 @@ import java.util.stream.Stream;
 final class Canceller {
     /** An alert may be on its way between shards for this long. */
     private static final long CROSSING_MS = 60_000;
-
-    /** The longest that a network is taken to hold a request. */
-    private static final long IN_TRANSIT_MS = 120_000;
 
     /** For so long after its alert has ended, a craft that has no track may still be the one that cancels. */
     private static final long LINGERS_MS = 3_600_000;
@@ -58,8 +54,7 @@ final class Canceller {
     }
 
     /** For one that a gateway brings. */
-    Result hear(Hear hear, Fleet fleet, long nowMs) {
-        Signal signal = hear.signal();
+    Result hear(Signal signal, Fleet fleet, long nowMs) {
         List<Sighting> senders = callers.of(signal.sighting(), fleet);
         if (senders.size() > 1) {
             return Result.AMBIGUOUS;
@@ -82,10 +77,7 @@ final class Canceller {
                 .findFirst()
                 .orElse(null);
         if (first == null) {
-            boolean isUnsure = alarms.stream()
-                    .anyMatch(one -> mayBeOfAFormerCasualty(signal, sender, one, fleet, nowMs)
-                            || (hear.isUndated() && mayBeALateCopy(ending, one, fleet, nowMs)));
-            if (isUnsure) {
+            if (alarms.stream().anyMatch(one -> mayBeOfAFormerCasualty(signal, sender, one, fleet, nowMs))) {
                 alarms.forEach(one -> noteUnsure(ending, one, nowMs));
                 return Result.AMBIGUOUS;
             }
@@ -132,13 +124,6 @@ final class Canceller {
             }
         }
         return disputed;
-    }
-
-    /** A sender that gets no answer sends again, and the first attempt may then arrive last. */
-    private boolean mayBeALateCopy(Ending undated, Case called, Fleet fleet, long nowMs) {
-        return cancellationsOf(undated.identity(), called, fleet, nowMs)
-                .anyMatch(
-                        one -> one.sensor().equals(undated.sensor()) && Math.abs(nowMs - one.madeMs()) < IN_TRANSIT_MS);
     }
 
     private Stream<Ending> cancellationsOf(long identity, Case called, Fleet fleet, long nowMs) {

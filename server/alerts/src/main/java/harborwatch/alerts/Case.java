@@ -7,7 +7,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.Alert.Note;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
@@ -33,7 +32,6 @@ final class Case {
     /** No report is saved from further ahead. */
     private static final long MOST_AHEAD_MS = 10_000;
 
-    private static final long TURN_MS = 60_000;
     private static final int MOST_MENTIONS = 8;
     private static final int MOST_ABSORBED = 16;
     private static final List<Emergency> GRAVEST_FIRST = List.of(
@@ -116,6 +114,9 @@ final class Case {
     /** Beside that, when its craft made its own newest call. */
     long ownSaidMs;
 
+    /** And the gravest kind of its craft's own calls. */
+    Emergency ownEmergency = Emergency.NONE;
+
     /** One of its calls gave no position. */
     boolean hasUnplacedCall;
 
@@ -133,9 +134,6 @@ final class Case {
 
     /** It came closed from a backup, which may be of many more shards. */
     boolean wasRestoredClosed;
-
-    private Emergency formerEmergency = Emergency.NONE;
-    private long emergencyMs;
 
     Case(AlertDraft alert) {
         this.alert = alert;
@@ -303,6 +301,10 @@ final class Case {
         return callByLabel == null ? saidMs : ownSaidMs;
     }
 
+    Emergency gravestOwnCall() {
+        return callByLabel == null ? alert.emergency : ownEmergency;
+    }
+
     /** For a case that another alert stands for. */
     void standDown(String why, long nowMs) {
         alert.isActive = false;
@@ -383,26 +385,28 @@ final class Case {
         }
     }
 
-    /** A new kind is shown at once. If the one before then comes again, both are being sent, and the graver stays. */
+    /** The gravest kind stays, since most calls are sent only once. Each other kind is noted, and sounds the first time. */
     void signal(Emergency emergency, long nowMs) {
-        boolean takesTurns = emergency == formerEmergency && nowMs - emergencyMs < TURN_MS;
-        if (!takesTurns || isGraver(emergency)) {
-            emergencyMs = nowMs;
+        if (graverOf(alert.emergency, emergency) != alert.emergency) {
             show(emergency, nowMs);
+            escalate(Priority.EMERGENCY, nowMs);
+        } else if (!gist.includes(emergency)) {
+            notes.remarkOnKind("is also " + emergency.label(), nowMs);
+            soundAgain(nowMs);
         }
-    }
-
-    boolean isGraver(Emergency emergency) {
-        return GRAVEST_FIRST.indexOf(emergency) < GRAVEST_FIRST.indexOf(alert.emergency);
+        gist.add(emergency, null);
     }
 
     void show(Emergency emergency, long nowMs) {
-        if (emergency != alert.emergency) {
-            gist.add(emergency, null);
-            formerEmergency = alert.emergency;
-            alert.emergency = emergency;
-            escalate(Priority.EMERGENCY, nowMs);
+        if (isCall() && emergency != alert.emergency) {
+            notes.remarkOnKind(
+                    "has changed from %s to %s".formatted(alert.emergency.label(), emergency.label()), nowMs);
         }
+        alert.emergency = emergency;
+    }
+
+    static Emergency graverOf(Emergency one, Emergency other) {
+        return GRAVEST_FIRST.indexOf(one) < GRAVEST_FIRST.indexOf(other) ? one : other;
     }
 
     void escalate(Priority priority, long nowMs) {
@@ -415,10 +419,7 @@ final class Case {
         outdateActions();
         alert.shelved = null;
         if (alert.acknowledged != null) {
-            notes.add(new Note(
-                    Alert.SYSTEM,
-                    nowMs,
-                    "This has changed since %s acknowledged it.".formatted(alert.acknowledged.by())));
+            notes.addRemark("This has changed since %s acknowledged it.".formatted(alert.acknowledged.by()), nowMs);
             alert.acknowledged = null;
         }
     }
@@ -449,7 +450,8 @@ final class Case {
         }
         out.putSection(TIMES, times -> {
             times.putLong(saidMs).putLong(heardMs);
-            times.putLong(emergencyMs).putByte(formerEmergency.ordinal());
+            // Releases up to 0.13.0 expect the kind before this one, and when that changed.
+            times.putLong(0).putByte(Emergency.NONE.ordinal());
         });
         out.putSection(
                 NAMES,
@@ -473,7 +475,7 @@ final class Case {
         if (callByLabel != null) {
             byte[] call = QueryCodec.encode(callByLabel);
             out.putSection(CALL_BY_LABEL, body -> body.putBlob(call));
-            out.putSection(OWN_CALL, body -> body.putLong(ownSaidMs));
+            out.putSection(OWN_CALL, body -> body.putLong(ownSaidMs).putByte(ownEmergency.ordinal()));
         }
         if (!elsewhere.isEmpty()) {
             out.putSection(CALLS_FROM_ELSEWHERE, elsewhere::write);
@@ -517,8 +519,6 @@ final class Case {
         ByteReader times = sections.reader(TIMES);
         found.saidMs = times.getLong();
         found.heardMs = times.getLong();
-        found.emergencyMs = times.getLong();
-        found.formerEmergency = AlertCodec.oneOf(Emergency.values(), times);
 
         ByteReader names = sections.reader(NAMES);
         found.source = names.getString();
@@ -550,7 +550,10 @@ final class Case {
         if (sections.has(CALL_BY_LABEL)) {
             found.callByLabel =
                     QueryCodec.decodeSignal(sections.reader(CALL_BY_LABEL).getBlob());
-            found.ownSaidMs = sections.has(OWN_CALL) ? sections.reader(OWN_CALL).getLong() : found.saidMs;
+            ByteReader own = sections.reader(OWN_CALL);
+            found.ownSaidMs = own.remaining() > 0 ? own.getLong() : found.saidMs;
+            found.ownEmergency =
+                    own.remaining() > 0 ? AlertCodec.oneOf(Emergency.values(), own) : found.alert.emergency;
         }
         found.elsewhere.read(sections.reader(CALLS_FROM_ELSEWHERE));
         found.hasUnplacedCall = sections.has(UNPLACED_CALL);

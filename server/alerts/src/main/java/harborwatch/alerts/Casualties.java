@@ -97,6 +97,9 @@ final class Casualties {
                 shared.saidMs = shared.ownSaidMs;
                 shared.witnesses.clear();
             }
+            if (shared.ownEmergency != Emergency.NONE) {
+                shared.show(shared.ownEmergency, nowMs);
+            }
             shared.calledAs = craft.sentIdentity();
             shared.alert.identity = Identity.text(craft.sentIdentity(), craft.identity());
             shared.given = craft.shownIdentity();
@@ -186,6 +189,9 @@ final class Casualties {
         if (olderCall == null || youngerCall == null) {
             older.ownSaidMs = Math.max(
                     olderCall == null ? older.lastOwnCallMs() : 0, youngerCall == null ? younger.lastOwnCallMs() : 0);
+            older.ownEmergency = Case.graverOf(
+                    olderCall == null ? older.gravestOwnCall() : Emergency.NONE,
+                    youngerCall == null ? younger.gravestOwnCall() : Emergency.NONE);
             Stream.of(olderCall, youngerCall, younger.callByLabel)
                     .filter(Objects::nonNull)
                     .forEach(older::noteCallByLabel);
@@ -194,9 +200,7 @@ final class Casualties {
             older.becomeCall();
         }
         older.raiseTo(younger.alert.priority, nowMs);
-        if (younger.isCall() && (younger.saidMs > older.saidMs || older.isGraver(younger.alert.emergency))) {
-            older.show(younger.alert.emergency, nowMs);
-        }
+        older.signal(younger.alert.emergency, nowMs);
         boolean isNews = (older.alert.isStale && !younger.alert.isStale)
                 || (older.alert.doubt != null && younger.alert.doubt == null);
         if (isNews) {

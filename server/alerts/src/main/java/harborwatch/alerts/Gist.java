@@ -33,7 +33,11 @@ final class Gist {
     }
 
     boolean includes(Signal signal) {
-        return (bitOf(signal.emergency()) & ~kinds) == 0 && (signal.text() == null || includes(signal.text()));
+        return includes(signal.emergency()) && (signal.text() == null || includes(signal.text()));
+    }
+
+    boolean includes(Emergency kind) {
+        return (bitOf(kind) & ~kinds) == 0;
     }
 
     boolean includesAll(Gist other) {

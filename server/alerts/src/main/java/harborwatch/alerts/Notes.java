@@ -4,16 +4,24 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Note;
+import harborwatch.model.alert.AlertCommand.Act;
+import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertDraft;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an alert's notes, and tells a request that is sent again from an officer who writes the same words again. */
 final class Notes {
-    /** The oldest of the system's own go first, and then the oldest. */
+    /** Of officers' notes, none of which is ever dropped: see {@link #hasRoomFor}. */
     private static final int MOST = 100;
+
+    /** Of the system's own, which a sender can cause without end. The oldest goes, unless it tells of a kind. */
+    private static final int MOST_REMARKS = 100;
+
+    private static final String OF_A_KIND = "The emergency ";
 
     static final long RESENT_WITHIN_MS = 60_000;
 
@@ -44,8 +52,15 @@ final class Notes {
             if (via != 0 && seen != 0) {
                 origins.put(note, new Origin(via, seen + 1));
             }
-            add(note);
+            alert.notes.add(note);
         }
+    }
+
+    /** There is as much room again for those that come with an acknowledgement or a close, also of a merged alert. */
+    boolean hasRoomFor(Act act, String text, long nowMs) {
+        boolean settles = act.action() == Action.ACKNOWLEDGE || act.action() == Action.CLOSE || act.via() != 0;
+        return alert.notes.stream().filter(note -> !isSystems(note)).count() < (settles ? 2 * MOST : MOST)
+                || isResent(act.by(), text, act.version(), act.via(), nowMs);
     }
 
     private boolean isResent(String by, String text, long seen, long via, long nowMs) {
@@ -75,7 +90,7 @@ final class Notes {
         boolean isNew = alert.notes.stream()
                 .noneMatch(note -> isSystems(note) && note.text().equals(text));
         if (isNew) {
-            add(new Note(Alert.SYSTEM, nowMs, text));
+            addRemark(text, nowMs);
         }
         return isNew;
     }
@@ -90,20 +105,24 @@ final class Notes {
                 if (there != null) {
                     origins.put(note, others.origins.getOrDefault(note, new Origin(others.alert.id, there)));
                 }
-                add(note);
+                alert.notes.add(note);
             }
         }
         alert.notes.sort(Comparator.comparingLong(Note::timeMs));
     }
 
-    void add(Note note) {
-        alert.notes.add(note);
-        if (alert.notes.size() > MOST) {
-            Note dropped =
-                    alert.notes.stream().filter(Notes::isSystems).findFirst().orElse(alert.notes.getFirst());
-            alert.notes.remove(dropped);
-            versions.remove(dropped);
-            origins.remove(dropped);
+    void remarkOnKind(String news, long nowMs) {
+        var _ = remark(OF_A_KIND + news + ".", nowMs);
+    }
+
+    void addRemark(String text, long nowMs) {
+        alert.notes.add(new Note(Alert.SYSTEM, nowMs, text));
+        List<Note> remarks = alert.notes.stream().filter(Notes::isSystems).toList();
+        if (remarks.size() > MOST_REMARKS) {
+            remarks.stream()
+                    .filter(note -> !note.text().startsWith(OF_A_KIND))
+                    .findFirst()
+                    .ifPresent(alert.notes::remove);
         }
     }
 

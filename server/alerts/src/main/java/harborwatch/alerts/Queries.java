@@ -101,7 +101,7 @@ final class Queries {
             return () -> finding;
         }
         if (signal.type() == Signal.Type.CANCELLATION) {
-            return ruled(new Ruling(canceller.hear(hear, fleet, nowMs), null));
+            return ruled(new Ruling(canceller.hear(signal, fleet, nowMs), null));
         }
         // Each craft that fits may be the one.
         List<Sighting> candidates = callers.of(stated, fleet);

@@ -721,24 +721,6 @@ final class DistressSignalsTest {
     }
 
     @Test
-    void aLateCopyOfAnUndatedCancellationEndsNoNewCall() {
-        say(CALL, "dsc", 0);
-        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
-        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
-        coast.pass(4_000);
-        say(CALL, "dsc", 0);
-
-        assertThat(cancelWithNoTime()).isEqualTo(Result.AMBIGUOUS);
-        assertThat(coast.active())
-                .singleElement()
-                .matches(alert -> alert.notes().size() == 1);
-
-        coast.pass(2 * MINUTE_MS);
-        assertThat(cancelWithNoTime()).isEqualTo(Result.OVER);
-        assertThat(coast.alerts.values()).hasSize(2).noneMatch(alert -> alert.isActive() || alert.isClosed());
-    }
-
-    @Test
     void aDoubtEndsOnceEachOfItsSensorsHasBroughtTheCancellation() {
         long cancelledMs = coast.nowMs;
         say(CANCELLATION, "dsc", 0);
@@ -943,11 +925,6 @@ final class DistressSignalsTest {
 
     private Result say(Signal.Type type, String sensor, long fromNowMs) {
         return coast.tell(0, word(type, sensor, SHIP, null, fromNowMs)).result();
-    }
-
-    private Result cancelWithNoTime() {
-        return coast.tell(0, new Hear(word(CANCELLATION, "dsc", SHIP, null, 0).signal(), "feed", true))
-                .result();
     }
 
     private void sayAt(Signal.Type type, @Nullable String identity, Place place, long fromNowMs) {

@@ -265,8 +265,10 @@ final class WatchTest {
         assertThat(act(0, Action.CLOSE, acknowledged)).isEqualTo(Result.ESCALATED);
         assertThat(coast.only().acknowledged()).isNull();
         assertThat(coast.only().notes())
-                .singleElement()
-                .matches(note -> note.text().contains("north"));
+                .map(Alert.Note::text)
+                .containsExactly(
+                        "The emergency has changed from squawk_7600 to squawk_7500.",
+                        "This has changed since north acknowledged it.");
         assertThat(act(0, Action.ACKNOWLEDGE, coast.only())).isEqualTo(Result.DONE);
     }
 

@@ -84,7 +84,7 @@ final class AlertsTest {
                 new EmergencyEndpoint(source, _ -> null),
                 pauses,
                 routes -> routes.post("/v1/corrections", Access.CORRECT, RoutingContext::end),
-                new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW), pauses));
+                new CallEndpoint(this::submit, "muted"::equals, () -> Instant.ofEpochMilli(NOW)));
     }
 
     @AfterEach
@@ -202,7 +202,7 @@ final class AlertsTest {
         HttpResponse<String> reply = calls("""
                 {'sensor':'dsc','identity':'a','emergency':'distress'},
                 {'sensor':'muted','identity':'a','emergency':'distress'},
-                {'sensor':'dsc','identity':'a','emergency':'cancelled'},
+                {'sensor':'dsc','identity':'a','emergency':'cancelled','time':1800000000000},
                 {'sensor':'dsc','emergency':'sart','time':5,'age_ms':100,'lat':39.1,'lon':23.2,'err_m':10},
                 {'sensor':'dsc','identity':'b','emergency':'mentioned','time':1900000000000,'age_ms':7,'text':'HELP'}""");
 
@@ -210,7 +210,7 @@ final class AlertsTest {
         var place = new Place(391_000_000, 232_000_000, 10);
         assertThat(signals())
                 .containsExactly(
-                        new Signal(Signal.Type.CALL, Emergency.DISTRESS, "dsc", "a", NOW - 1, NOW - 1, null, null),
+                        new Signal(Signal.Type.CALL, Emergency.DISTRESS, "dsc", "a", NOW, NOW, null, null),
                         new Signal(Signal.Type.CANCELLATION, Emergency.NONE, "dsc", "a", NOW, NOW, null, null),
                         new Signal(Signal.Type.CALL, Emergency.SART, "dsc", null, 5, NOW - 100, place, null),
                         new Signal(
@@ -240,22 +240,16 @@ final class AlertsTest {
     }
 
     @Test
-    void aNodeThatWasPausedTakesAllButTheCancellationsThatItCannotDate() {
+    void aCancellationWithNoTimeIsRefusedAndHoldsUpNoOtherEntry() {
         String undated = "{'sensor':'dsc','identity':'a','emergency':'cancelled','age_ms':0}";
-        pauses.tick();
-        runningMs = 9_000;
+        result = Result.OVER;
 
+        assertThat(calls(undated).statusCode()).isEqualTo(400);
         assertThat(calls(undated + ",{'sensor':'dsc','identity':'b','emergency':'sart'},"
                                 + "{'sensor':'dsc','identity':'c','emergency':'cancelled','time':5}")
-                        .statusCode())
-                .isEqualTo(503);
+                        .body())
+                .isEqualTo("{\"outcomes\":[\"undated\",\"over\",\"over\"]}");
         assertThat(signals()).map(Signal::identity).containsExactly("b", "c");
-
-        for (long atMs = 9_000; atMs < 20_000; atMs += Pauses.TICK_MS) {
-            runningMs = atMs;
-            pauses.tick();
-        }
-        assertThat(calls(undated).statusCode()).isEqualTo(200);
     }
 
     @Test

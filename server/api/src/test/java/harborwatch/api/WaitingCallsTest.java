@@ -3,7 +3,6 @@ package harborwatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.alerts.CallEndpoint;
-import harborwatch.api.alerts.Pauses;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -23,8 +22,7 @@ final class WaitingCallsTest {
                     return new CompletableFuture<>();
                 },
                 _ -> false,
-                InstantSource.system(),
-                new Pauses(() -> 0));
+                InstantSource.system());
         try (var server = new TestServer(TestServer.ROOMY, calls)) {
             for (int call = 0; call < 128; call++) {
                 var _ = server.sendAsync(server.post("/v1/calls", TestServer.ADMIN, CALL));

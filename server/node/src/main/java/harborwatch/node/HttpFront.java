@@ -255,7 +255,7 @@ final class HttpFront implements AutoCloseable {
                 notes,
                 new PreviewEndpoint(data.history(), data.names(), clock),
                 new EmergencyEndpoint(data.alerts(), data.names()),
-                new CallEndpoint(desk, ledger::isMuted, clock, pauses),
+                new CallEndpoint(desk, ledger::isMuted, clock),
                 new NameEndpoints(data.names(), tokens),
                 new OgcEndpoints(data.picture()::tracksWithUnconfirmed),
                 new CotEndpoints(

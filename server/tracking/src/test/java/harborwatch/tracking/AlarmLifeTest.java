@@ -644,9 +644,8 @@ class AlarmLifeTest {
                             shown.add(Condition.emergency(desk.picture.rows().condition(row))));
         });
 
-        assertThat(shown.get(1)).as("a new kind is news").isEqualTo(second);
-        assertThat(shown.subList(2, 100)).containsOnly(Emergency.SQUAWK_7700);
-        assertThat(shown.getLast()).isEqualTo(Emergency.DISTRESS);
+        assertThat(shown.getFirst()).isEqualTo(first);
+        assertThat(shown.subList(1, shown.size())).containsOnly(Emergency.SQUAWK_7700);
     }
 
     @Test

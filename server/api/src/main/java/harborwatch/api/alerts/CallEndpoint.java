@@ -25,7 +25,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -46,11 +45,9 @@ public final class CallEndpoint implements Endpoints {
     private final AlertDesk desk;
     private final Predicate<String> isMuted;
     private final InstantSource clock;
-    private final Pauses pauses;
     private final Permits posts = new Permits(POSTS_AT_ONCE, 503);
 
-    public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock, Pauses pauses) {
-        this.pauses = pauses;
+    public CallEndpoint(AlertDesk desk, Predicate<String> isMuted, InstantSource clock) {
         this.desk = desk;
         this.isMuted = isMuted;
         this.clock = clock;
@@ -70,19 +67,18 @@ public final class CallEndpoint implements Endpoints {
         Grant caller = Routes.caller(request);
         var outcomes = new ArrayList<String>(Collections.nCopies(entries.size(), ""));
         var commands = new ArrayList<AlertCommand>();
-        boolean mayHaveWaited = pauses.mayHaveHeldARequest();
         for (int i = 0; i < entries.size(); i++) {
-            Signal signal = signalOf(entries.get(i), isCancelledBelow(entries, i) ? nowMs - 1 : nowMs);
-            boolean isUndated = !entries.get(i).has("time");
+            Signal signal = signalOf(entries.get(i), nowMs);
             if (!caller.mayWriteAs(signal.sensor())) {
                 outcomes.set(i, "forbidden");
             } else if (isMuted.test(signal.sensor())) {
                 outcomes.set(i, "muted");
-            } else if (mayHaveWaited && signal.type() == Signal.Type.CANCELLATION && isUndated) {
-                // Its arrival would date it after the calls that were made meanwhile.
+            } else if (signal.type() == Signal.Type.CANCELLATION
+                    && !entries.get(i).has("time")) {
+                // It may have been held up, and its arrival would date it after the calls that were made meanwhile.
                 outcomes.set(i, UNDATED);
             } else {
-                commands.add(new AlertCommand.Hear(signal, caller.id(), isUndated));
+                commands.add(new AlertCommand.Hear(signal, caller.id()));
             }
         }
         Runnable release = posts.acquire(request);
@@ -93,24 +89,15 @@ public final class CallEndpoint implements Endpoints {
             for (AlertOutcome outcome : results) {
                 outcomes.set(outcomes.indexOf(""), outcome.result().name().toLowerCase(Locale.ROOT));
             }
-            if (outcomes.contains(UNDATED)) {
+            if (!outcomes.isEmpty() && outcomes.stream().allMatch(UNDATED::equals)) {
                 throw new ApiException(
-                        503, "this node was paused, so it cannot date a cancellation that has no time; send it again");
+                        400, "a cancellation needs time, in milliseconds since 1970, or it could end a later call");
             }
             if (!outcomes.isEmpty() && outcomes.stream().allMatch("full"::equals)) {
                 throw new ApiException(429, "this token has too many open alerts; send these again");
             }
             Replies.json(request, Map.of("outcomes", outcomes));
         });
-    }
-
-    /** Entries that state no time count in the order of the list. */
-    private static boolean isCancelledBelow(JsonNode entries, int index) {
-        return IntStream.range(index + 1, entries.size())
-                .mapToObj(entries::get)
-                .anyMatch(later ->
-                        later.path("identity").equals(entries.get(index).path("identity"))
-                                && CANCELLED.equals(later.path("emergency").stringValue(null)));
     }
 
     private static Signal signalOf(JsonNode entry, long arrivalMs) {

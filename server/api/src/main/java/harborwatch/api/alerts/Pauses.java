@@ -8,23 +8,16 @@ import java.util.function.LongSupplier;
 public final class Pauses implements Endpoints {
     public static final long TICK_MS = 200;
 
-    private static final long SHORTEST_MS = 1_000;
-
-    /** Such a request then also waits for its token's check. */
-    private static final long BACKLOG_MS = 6_000;
-
     /** In less, nobody gives up on a change, makes it elsewhere and then makes another. What waited is read as soon after. */
     private static final long LONG_MS = 2_000;
 
     private final LongSupplier monotonicMs;
     private long tickedMs;
-    private long caughtUpMs;
     private long allReadMs = Long.MIN_VALUE;
     private boolean hasTicked;
 
     public Pauses(LongSupplier monotonicMs) {
         this.monotonicMs = monotonicMs;
-        caughtUpMs = monotonicMs.getAsLong();
     }
 
     @Override
@@ -37,19 +30,11 @@ public final class Pauses implements Endpoints {
 
     public synchronized void tick() {
         long nowMs = monotonicMs.getAsLong();
-        if (hasTicked && nowMs - tickedMs > SHORTEST_MS) {
-            caughtUpMs = nowMs + BACKLOG_MS;
-        }
         if (hasTicked && nowMs - tickedMs > LONG_MS) {
             allReadMs = nowMs + LONG_MS;
         }
         hasTicked = true;
         tickedMs = nowMs;
-    }
-
-    public synchronized boolean mayHaveHeldARequest() {
-        tick();
-        return tickedMs < caughtUpMs;
     }
 
     private synchronized boolean mayLongHaveHeld(long readMs) {

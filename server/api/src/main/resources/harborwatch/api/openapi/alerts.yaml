@@ -276,7 +276,7 @@ paths:
                       sensor: {type: string, maxLength: 128}
                       identity: {type: string, maxLength: 128, description: Needed unless there is a position.}
                       emergency: {type: string, description: 'As in an observation, `cancelled`, or `mentioned` for words that a person must judge.'}
-                      time: {type: integer, format: int64, minimum: 0, description: 'When it was made. By this, a repeat is told from a new call.'}
+                      time: {type: integer, format: int64, minimum: 0, description: 'When it was made. By this, a repeat is told from a new call. A cancellation needs it.'}
                       age_ms: {type: integer, format: int64, minimum: 0, description: How long ago it reached the sender.}
                       lat: {type: number}
                       lon: {type: number}
@@ -288,13 +288,14 @@ paths:
             One outcome for each call. `placed` has an alert at its craft's track, and `listed` one with no track. `over` has been
             cancelled or closed, or is a cancellation that is saved. `ambiguous` is a cancellation that ended nothing, since two
             craft may have sent it, it may be older than the call, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
-            many open alerts. If all are, the status is 429. A node that has just been paused answers 503 to a cancellation with no `time`.
+            many open alerts. If all are, the status is 429. `undated` is a cancellation with no `time`, which ends nothing. If all are, the
+            status is 400.
           content:
             application/json:
               schema:
                 type: object
                 required: [outcomes]
-                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, forbidden, muted]}}}
+                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, undated, forbidden, muted]}}}
         default: {$ref: '#/components/responses/Error'}
 components:
   schemas:

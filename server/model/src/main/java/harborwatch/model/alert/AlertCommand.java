@@ -27,16 +27,12 @@ public sealed interface AlertCommand {
      * A call, a cancellation or a mention that is not an observation.
      *
      * @param sender the id of the token that sent it. One sender cannot use up the room for alerts.
-     * @param isUndated it stated no time, so it is dated as if it had been no time on its way
      * @param silentShards those that have not said whether they have its craft
      */
-    record Hear(Signal signal, String sender, boolean isUndated, List<Integer> silentShards) implements AlertCommand {
-        public Hear(Signal signal, String sender, boolean isUndated) {
-            this(signal, sender, isUndated, List.of());
-        }
+    record Hear(Signal signal, String sender, List<Integer> silentShards) implements AlertCommand {
 
         public Hear(Signal signal, String sender) {
-            this(signal, sender, false);
+            this(signal, sender, List.of());
         }
     }
 

@@ -34,7 +34,7 @@ public record AlertOutcome(Result result, @Nullable Alert alert, List<Recalled> 
         OVER,
         /** It is not sure whose the cancellation is, so it ended nothing. */
         AMBIGUOUS,
-        /** Its sender has too many open alerts. It is counted in the alert of that storm, and must be sent again. */
+        /** Its sender has too many open alerts. It is counted in the alert of that storm, and must be sent again. For an action: the alert has no room for its note. */
         FULL,
         /** An emergency cannot be shelved. */
         TOO_GRAVE,

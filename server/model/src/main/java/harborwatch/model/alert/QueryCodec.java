@@ -32,7 +32,7 @@ public final class QueryCodec {
     private static final int RECALL = 12;
     private static final int REMEMBER = 13;
     private static final int SAID = Sections.FIRST_OPTIONAL;
-    private static final int UNDATED = SAID + 1;
+    // Releases up to 0.13.0 use the tag between these.
     private static final int SILENT_SHARDS = SAID + 2;
     private static final int VIA = SAID + 3;
 
@@ -51,7 +51,7 @@ public final class QueryCodec {
         var out = new ByteWriter();
         out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
         switch (query.command()) {
-            case Hear(Signal signal, String sender, boolean isUndated, List<Integer> silentShards) -> {
+            case Hear(Signal signal, String sender, List<Integer> silentShards) -> {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
@@ -61,9 +61,6 @@ public final class QueryCodec {
                 out.putSection(SAID, body -> body.putLong(signal.saidMs()));
                 if (!silentShards.isEmpty()) {
                     out.putSection(SILENT_SHARDS, body -> silentShards.forEach(body::putVarint));
-                }
-                if (isUndated) {
-                    out.putSection(UNDATED, body -> body.putByte(1));
                 }
                 AlertCodec.putText(out, IDENTITY, signal.identity());
                 AlertCodec.putPlace(out, PLACE, signal.place());
@@ -206,7 +203,7 @@ public final class QueryCodec {
         for (ByteReader shards = sections.reader(SILENT_SHARDS); shards.remaining() > 0; ) {
             silentShards.add(shards.getVarintAsInt());
         }
-        return new Hear(signal, in.getString(), sections.has(UNDATED), silentShards);
+        return new Hear(signal, in.getString(), silentShards);
     }
 
     private static void write(Craft craft, ByteWriter out) {

@@ -233,7 +233,7 @@ final class CommandDispatch {
                     if (!isSure || findings.isEmpty()) {
                         return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
                     }
-                    var told = new Hear(signal, hear.sender(), hear.isUndated(), silent);
+                    var told = new Hear(signal, hear.sender(), silent);
                     int home = homeOf(signal);
                     CompletableFuture<AlertOutcome> heard = holders.isEmpty()
                             ? at(findings.containsKey(home) ? home : findings.firstKey(), told)

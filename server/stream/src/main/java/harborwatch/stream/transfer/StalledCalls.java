@@ -28,7 +28,7 @@ public final class StalledCalls {
                     char condition = Signal.conditionOf(rows, row);
                     if (Condition.emergency(condition) != Emergency.NONE) {
                         Signal call = Signal.of(rows, row, condition, nowMs);
-                        var hear = new Hear(call, call.sensor(), false, List.of(transfer.toShard()));
+                        var hear = new Hear(call, call.sensor(), List.of(transfer.toShard()));
                         all.add(new Query(hear, Query.Mode.ANYWAY));
                     }
                 }
