@@ -27,7 +27,6 @@ import harborwatch.model.alert.Priority;
 import harborwatch.services.alerts.DroppedAlerts;
 import harborwatch.stream.segment.Lanes;
 import harborwatch.stream.segment.Span;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -187,17 +186,6 @@ final class BackupRunTest {
         assertThat(rowsAfterRun("orders", edit("orders", Map.of("zone", "new"))))
                 .containsOnlyKeys("zone");
         assertThat(rowsAfterRun("orders", edit("orders", revived))).containsOnlyKeys("zone", "list");
-    }
-
-    @Test
-    @KnownBug("revived-rows-before-finalize")
-    void soItDoesBeforeTheUpgradeIsFinalized() throws Exception {
-        Map<String, String> revived = edit("orders", Map.of("list", "detain"));
-        ClusterState oldDisk = registry;
-        rowsAfterRun("orders", edit("orders", Map.of(), "list"));
-        registry = new Leaps(oldDisk).to(200);
-
-        assertThat(rowsAfterRun("orders", revived)).isEmpty();
     }
 
     @Test

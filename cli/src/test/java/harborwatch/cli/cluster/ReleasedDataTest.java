@@ -58,7 +58,8 @@ final class ReleasedDataTest {
                 "0.9.0+distress",
                 "0.10.0",
                 "0.11.0",
-                "0.12.0"
+                "0.12.0",
+                "0.13.0"
             })
     @Timeout(120)
     void aNodeFindsAllThatAReleaseSaved(String release) throws Exception {
@@ -99,7 +100,7 @@ final class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0", "0.13.0"})
     void whatAReplicaHasAbandonedIsReadWithNoCluster(String release) throws IOException {
         ClusterFolder folder = unpack(release);
         try {
@@ -217,8 +218,11 @@ final class ReleasedDataTest {
                 ClusterLifeTest.eventually(() -> {
                     JsonNode listed = JSON.readTree(officer.get("/v1/" + list));
                     // A sector's tag is worked out as it is listed, and no release before 0.13.0 has one.
-                    listed.path("sectors").forEach(sector -> ((ObjectNode) sector).remove("etag"));
-                    return listed.equals(JSON.readTree(file));
+                    JsonNode saved = JSON.readTree(file);
+                    if (saved.findValue("etag") == null) {
+                        listed.path("sectors").forEach(sector -> ((ObjectNode) sector).remove("etag"));
+                    }
+                    return listed.equals(saved);
                 });
             }
         }

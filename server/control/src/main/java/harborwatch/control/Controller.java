@@ -9,7 +9,6 @@ import harborwatch.control.state.Assembly;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Entry;
-import harborwatch.control.state.Forks;
 import harborwatch.control.state.Leaps;
 import harborwatch.control.state.Piece;
 import harborwatch.control.state.StateCopy;
@@ -18,7 +17,6 @@ import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
@@ -312,7 +310,7 @@ public final class Controller implements LogMachine {
             ClusterState known = context.copy().get();
             long highest = Math.max(state.version(), context.copy().highestVersionMet());
             long second = Math.clamp(context.epochMs().getAsLong() / 1000, 0, LAST_SECOND);
-            // From level 3, no two histories share a term.
+            // No two histories share a term.
             long version = Math.max(second << CHANGE_BITS, highest + LEAP)
                     + new SplittableRandom(term ^ Long.reverse(nowMs)).nextLong(SCATTER);
             boolean isBehind = known.version() > state.version() && new Leaps(known).descendFrom(state);
@@ -323,20 +321,11 @@ public final class Controller implements LogMachine {
                         highest,
                         isBehind);
             }
-            boolean isFinalized = new Upgrade(known).level() >= Levels.THIRD;
-            if (isFinalized && !isBehind) {
+            if (!isBehind) {
                 return new Change.Leap(version);
             }
-            var whole = new Change.Resume(new Leaps(isBehind ? known : state).to(version));
+            var whole = new Change.Resume(new Leaps(known).to(version));
             byte[] bytes = ByteWriter.bytesOf(new Entry(state.version(), whole)::write);
-            if (!isFinalized && bytes.length + Long.BYTES <= ReplicatedLog.MAX_ENTRY_BYTES) {
-                return whole;
-            }
-            if (highest == state.version()) {
-                logger.warn("controller-state-too-large bytes={} fix=\"run harbor-watch finalize\"", bytes.length);
-                return new Forks(state).marked(version);
-            }
-            // Below level 3 too, if nothing else would mend the log: no earlier release can lead with so large a state.
             for (int offset = 0; offset < bytes.length; offset += Piece.BYTES) {
                 pieces.add(Piece.of(version, bytes, offset));
             }
@@ -409,7 +398,7 @@ public final class Controller implements LogMachine {
             append(change, 0, version, nowMs);
         }
 
-        /** The request's id follows the entry, where releases up to 0.12.0 pass over it. */
+        /** The request's id follows the entry. */
         private void append(Change change, long requestId, CompletableFuture<Long> version, long nowMs) {
             var out = new ByteWriter();
             // Until the first entry, each node has a topology of its own, so that one must be whole.

@@ -236,7 +236,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 9})
-    void twoHistoriesOfALargeStateAreNotMixedBeforeTheUpgradeIsFinalized(int lostChanges) {
+    void twoHistoriesOfALargeStateOfAnEarlierLevelAreNotMixed(int lostChanges) {
         byte[] old =
                 stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(40))).toBytes();
         StateCopy abandoned = restartFrom(old, 100_001);
@@ -301,14 +301,6 @@ final class ControllerTest implements ReplicatedLog, Workers {
 
         assertThat(other.get().table("t")).hasSize(500);
         assertThat(replyBytes).allMatch(bytes -> bytes < 50_000);
-    }
-
-    @Test
-    void untilTheUpgradeIsFinalZonesAreKeptWithinWhatTheLastReleaseCanLog() {
-        restartFrom(stateAt(Levels.SECOND, Map.of(Tables.ORDERS, mebibytes(27))).toBytes());
-
-        assertThatThrownBy(() -> make(edit(Tables.ORDERS, Map.of("more", "x".repeat(5 << 20)))))
-                .hasMessageContaining("finalize");
     }
 
     @ParameterizedTest

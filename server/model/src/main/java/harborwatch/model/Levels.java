@@ -5,7 +5,7 @@ package harborwatch.model;
  * every level in its range, and writes the cluster's, so that two neighbouring releases can run together. See docs/formats.md.
  */
 public record Levels(int lowest, int highest) {
-    /** That of 0.10.0, and of a cluster that has never been raised. */
+    /** That of stored data which names none. No node runs at it any more. */
     public static final int FIRST = 1;
 
     /** That of 0.11.0 and 0.12.0. */
@@ -18,7 +18,7 @@ public record Levels(int lowest, int highest) {
     public static final int FOURTH = 4;
 
     /** Raise the highest in a release that writes anything which the one before cannot read, and keep that one's in the range. */
-    public static final Levels OWN = new Levels(FIRST, THIRD);
+    public static final Levels OWN = new Levels(THIRD, FOURTH);
 
     public boolean includes(int level) {
         return level >= lowest && level <= highest;

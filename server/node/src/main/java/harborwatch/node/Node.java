@@ -135,7 +135,7 @@ public final class Node implements Closeable {
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(
                 peers, copy, this::controllerLeader, contact::mayAskForChanges, new SecureRandom());
-        logs = startLogs(level, onFatal);
+        logs = startLogs(onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();
         boolean hasData = saved.version() > 0 || !groupsOnDisk.isEmpty();
         provenance = new Provenance(config, hasData, Timers.monotonicMs());
@@ -279,7 +279,7 @@ public final class Node implements Closeable {
         }
     }
 
-    private LogServer startLogs(ClusterLevel level, Consumer<Throwable> onFatal) throws IOException {
+    private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
         var settings = new LogServer.Settings(
                 config.data().resolve("logs"),
                 LogServer.markFolder(config.clusterId(), config.id()),
@@ -296,11 +296,6 @@ public final class Node implements Closeable {
                 // add to the delay.
                 boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
                 return contact.canServe() && !gossip.isSlow() && !isTooCold && !rulesLag.isLong();
-            }
-
-            @Override
-            public boolean keepsErasToTheClock() {
-                return level.get() < Levels.THIRD;
             }
 
             @Override

@@ -30,13 +30,14 @@ final class StateFile {
     private final String owner;
     private final Levels supported;
     private byte[] state = {};
-    private int level = Levels.FIRST;
+    private int level;
 
     /** {@code owner} names the cluster and the node, so that another's data folder is refused. */
     StateFile(Path dataFolder, String owner, Levels supported) {
         this.supported = supported;
         file = dataFolder.resolve("cluster.state");
         this.owner = owner;
+        level = supported.lowest();
     }
 
     /**
@@ -61,7 +62,9 @@ final class StateFile {
             throw new IOException(file.getParent() + " is the data folder of " + found + ", but this is " + owner);
         }
         state = in.getBlob();
-        level = format < FORMAT ? Levels.FIRST : in.getVarintAsInt();
+        int stored = format < FORMAT ? Levels.FIRST : in.getVarintAsInt();
+        // Every earlier level is still read, but no longer written.
+        level = Math.max(stored, supported.lowest());
         if (!supported.includes(level)) {
             throw new IOException(
                     "%s is at level %d, and this release, %s, runs at %s. Nothing was changed; start it with %s"
@@ -72,7 +75,11 @@ final class StateFile {
                                     supported,
                                     "a release that runs at level " + level));
         }
-        if (format < FORMAT) {
+        if (stored < level) {
+            log.warn(
+                    "level-raised from={} to={} detail=\"releases before this level no longer open the folder\"",
+                    stored,
+                    level);
             write(state, level);
         }
         return state.length == 0 ? Optional.empty() : Optional.of(ClusterState.read(new ByteReader(state)));

@@ -56,6 +56,17 @@ final class StateFileTest {
     }
 
     @Test
+    void aFolderThatWasNeverFinalizedIsRaisedToTheLowestLevelOfThisRelease(@TempDir Path folder) throws IOException {
+        var unfinalized = new Levels(Levels.FIRST, Levels.SECOND);
+        new StateFile(folder, "node 1", unfinalized).save(STATE);
+        var file = new StateFile(folder, "node 1", Levels.OWN);
+
+        assertThat(file.open().orElseThrow().toBytes()).isEqualTo(STATE.toBytes());
+        assertThat(file.level().get()).isEqualTo(Levels.THIRD);
+        assertThatThrownBy(new StateFile(folder, "node 1", unfinalized)::open).hasMessageContaining("is at level 3");
+    }
+
+    @Test
     void aLaterReleasesFolderIsRefusedByNameAndLeftAlone(@TempDir Path folder) throws IOException {
         byte[] later = sealed(new ByteWriter().putByte(7).putString("9.1.0").putLong(-1));
         Path path = Files.write(folder.resolve("cluster.state"), later);

@@ -1,13 +1,11 @@
 package harborwatch.picture;
 
 import harborwatch.model.CellMap;
-import harborwatch.model.Levels;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.OverloadedAreas;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
-import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.LogReader;
@@ -54,8 +52,6 @@ final class FakeCluster implements Directory {
 
     /** As in a cluster that has more nodes than copies. */
     boolean shardsCanFailAlone;
-
-    int level = Levels.SECOND;
 
     /** Shards of which no replica gives a snapshot. */
     final Set<Integer> slowToLoad = new HashSet<>();
@@ -127,11 +123,6 @@ final class FakeCluster implements Directory {
     @Override
     public List<Integer> nodes() {
         return nodes.stream().map(Node::self).toList();
-    }
-
-    @Override
-    public ClusterLevel level() {
-        return new ClusterLevel(Levels.OWN, level, _ -> true);
     }
 
     @Override

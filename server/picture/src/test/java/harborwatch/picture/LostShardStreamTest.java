@@ -2,11 +2,9 @@ package harborwatch.picture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Levels;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.updates.Cursor;
-import harborwatch.picture.updates.CursorText;
 import harborwatch.picture.updates.UpdateQuery;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -145,20 +143,6 @@ class LostShardStreamTest {
         cluster.settle();
         assertThat(applied.nextClearBit((int) from)).isEqualTo(cluster.world.observations());
         assertThat(Objects.requireNonNull(cursor).adoptions()).isEmpty();
-    }
-
-    @Test
-    void untilTheClusterIsFinalizedItsCursorsAreOnesThatTheReleaseBeforeCanRead() {
-        cluster = new FakeCluster(1, 3);
-        cluster.level = Levels.FIRST;
-        cluster.world.tracksPerShard = 1_500;
-        hopTo(1);
-        cluster.run(400);
-        lose(List.of(2));
-        cluster.run(2_000);
-
-        assertThat(Objects.requireNonNull(cursor).held()).isNotEmpty();
-        assertThat(CursorText.content(cursorText).getByte()).isEqualTo(4);
     }
 
     private void lose(List<Integer> shards) {

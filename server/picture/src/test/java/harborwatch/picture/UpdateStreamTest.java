@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
-import harborwatch.model.Levels;
 import harborwatch.model.UpdateFrame;
 import harborwatch.picture.port.PictureException.Reason;
 import harborwatch.picture.updates.Cursor;
@@ -633,12 +632,12 @@ class UpdateStreamTest {
     @Test
     void onlyACursorsOwnTextParses() {
         var cursor = new Cursor(true, new TreeMap<>(Map.of(0, LogPosition.START, 1, new LogPosition(9_000, 8_000))));
-        String text = cursor.text(Levels.FIRST);
+        String text = cursor.text();
 
         assertThat(Cursor.parse(text)).isEqualTo(cursor);
         assertThat(Cursor.parse("AQEBAAUCuqk7bA").positions()).isEqualTo(Map.of(0, new LogPosition(6, 5)));
         for (String wrong :
-                List.of("", "abc", "not a cursor", text.substring(1), text + "AAAA", "B" + text.substring(1))) {
+                List.of("", "abc", "not a cursor", text.substring(1), text + "AAAA", "A" + text.substring(1))) {
             assertThatThrownBy(() -> Cursor.parse(wrong)).isInstanceOf(FormatException.class);
         }
     }

@@ -13,20 +13,15 @@ public final class LocalNode {
     final Succession succession = new Succession();
 
     private final LongSupplier monotonicMs;
-    private final LongSupplier epochMs;
     private final Set<Integer> originals = ConcurrentHashMap.newKeySet();
     private volatile Room room = Room.AMPLE;
     private volatile boolean canServe = true;
     private volatile long diskGoodFromMs = Long.MIN_VALUE;
 
-    /**
-     * @param id from 1
-     * @param epochMs the time, while a node of 0.12.0 may hold the logs, and after that 0: see {@link Eras#at}
-     */
-    public LocalNode(int id, LongSupplier monotonicMs, LongSupplier epochMs) {
+    /** Ids count from 1. */
+    public LocalNode(int id, LongSupplier monotonicMs) {
         this.id = id;
         this.monotonicMs = monotonicMs;
-        this.epochMs = epochMs;
     }
 
     public void setRoom(Room level) {
@@ -60,10 +55,6 @@ public final class LocalNode {
 
     long nowMs() {
         return monotonicMs.getAsLong();
-    }
-
-    long epochMs() {
-        return epochMs.getAsLong();
     }
 
     Room room() {

@@ -378,7 +378,7 @@ public final class Raft {
             become(new Candidate(this));
         } else {
             // It must canvass once more, since a majority is in a term before anyone stands for the next.
-            drawnTerm = Eras.draw(term, log.end(), node.epochMs(), random);
+            drawnTerm = Eras.draw(term, log.end(), random);
             enterWithoutVote(drawnTerm);
         }
     }

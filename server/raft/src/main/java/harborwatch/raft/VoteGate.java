@@ -246,7 +246,7 @@ final class VoteGate {
             mayRecoverUnsafely = false;
             Witnesses left = fresh.withoutLogsOf(chosen.map(histories::rivalsOf).orElse(List.of())::contains);
             Progress highest = left.highest();
-            long term = Eras.termAfterUnsafeRecovery(highest, Eras.at(raft.node.epochMs()));
+            long term = Eras.termAfterUnsafeRecovery(highest);
             lowerTarget(new Progress(term, highest.end()), left.mostComplete(), true);
             return;
         }
@@ -284,7 +284,7 @@ final class VoteGate {
         if (isEmpty || (isOutlived && (Eras.of(found.term()) > era || witnesses.haveOneCurrentIn(era)))) {
             lowerTarget(found, witnesses.mostComplete(), isEmpty);
         } else if (isOutlived || witnesses.putTheAskerFirst()) {
-            long term = Eras.termAfterRestart(found.term(), Eras.at(raft.node.epochMs()));
+            long term = Eras.termAfterRestart(found.term());
             lowerTarget(new Progress(term, found.end()), witnesses.mostComplete(), false);
         }
     }

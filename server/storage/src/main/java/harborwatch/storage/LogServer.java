@@ -60,11 +60,6 @@ public final class LogServer implements Closeable {
             return true;
         }
 
-        /** True while a node of 0.12.0 may hold these logs, which needs their eras to follow the clock. */
-        default boolean keepsErasToTheClock() {
-            return false;
-        }
-
         /** A follower has stored entries of a log that is led from here. */
         default void onAppended(int follower, long tookMs) {}
 
@@ -87,12 +82,7 @@ public final class LogServer implements Closeable {
         DiskRoom room = new DiskRoom(DiskSpace.at(settings.dataFolder));
         services = new Services(
                 links.self(),
-                new Driver(
-                        links,
-                        workers,
-                        room,
-                        listener::canServe,
-                        () -> listener.keepsErasToTheClock() ? System.currentTimeMillis() : 0),
+                new Driver(links, workers, room, listener::canServe),
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),
                 settings.retention,

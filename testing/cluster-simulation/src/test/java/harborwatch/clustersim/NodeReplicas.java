@@ -44,7 +44,7 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
     NodeReplicas(NodeProcess process, Host host) {
         this.process = process;
         this.host = host;
-        localNode = new LocalNode(host.node, process::nowMs, () -> 0);
+        localNode = new LocalNode(host.node, process::nowMs);
         reviewContact();
         replicas = new LocalReplicas<>(host.node, this, host.groupsOnDisk());
     }

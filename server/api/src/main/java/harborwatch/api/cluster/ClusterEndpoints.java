@@ -7,7 +7,6 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.Cluster;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.services.Json;
 import java.time.InstantSource;
 import java.util.List;
@@ -60,6 +59,6 @@ public final class ClusterEndpoints implements Endpoints {
                         .map(node -> new Address(node.id(), node.url(), node.up()))
                         .toList(),
                 status.shards().stream().map(ClusterStatus.Shard::worker).toList(),
-                cluster.upgrade().level() >= Levels.SECOND && cluster.knowsTime() ? clock.millis() : null);
+                cluster.knowsTime() ? clock.millis() : null);
     }
 }

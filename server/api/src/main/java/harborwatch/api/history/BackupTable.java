@@ -13,14 +13,14 @@ import java.util.Optional;
 
 /** The tables of a backup: those of the registry that are worth keeping, and the shards' alerts. */
 public enum BackupTable {
-    NAMES("names", Levels.FIRST),
-    SENSORS("sensors", Levels.FIRST),
-    MUTED_SENSORS("muted-sensors", Levels.FIRST),
-    TOKENS(Tables.TOKENS, Levels.FIRST),
-    ALERTS("alerts", Levels.FIRST),
-    SECTORS(SectorEndpoints.TABLE, Levels.SECOND),
-    NOTES(Note.TABLE, Levels.SECOND),
-    ORDERS(Tables.ORDERS, Levels.SECOND),
+    NAMES("names", Levels.THIRD),
+    SENSORS("sensors", Levels.THIRD),
+    MUTED_SENSORS("muted-sensors", Levels.THIRD),
+    TOKENS(Tables.TOKENS, Levels.THIRD),
+    ALERTS("alerts", Levels.THIRD),
+    SECTORS(SectorEndpoints.TABLE, Levels.THIRD),
+    NOTES(Note.TABLE, Levels.THIRD),
+    ORDERS(Tables.ORDERS, Levels.THIRD),
     AUDIT(Tables.AUDIT, Levels.THIRD),
     AUDIT_DROPPED("audit-dropped", Levels.THIRD),
     ENDINGS("endings", Levels.THIRD),

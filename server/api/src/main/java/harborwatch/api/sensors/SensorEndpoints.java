@@ -7,14 +7,10 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.control.registry.Registry;
-import harborwatch.control.registry.Tables;
-import harborwatch.control.state.Upgrade;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
-import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
-import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.sensors.SensorAlarm;
@@ -134,7 +130,7 @@ public final class SensorEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        peers.respond(CHANNEL, (node, request) -> CompletableFuture.supplyAsync(() -> reportFor(node)));
+        peers.respond(CHANNEL, (_, _) -> CompletableFuture.supplyAsync(this::report));
         routes.get(
                 "/v1/sensors",
                 Access.STATUS,
@@ -188,17 +184,9 @@ public final class SensorEndpoints implements Endpoints {
                 .thenApplyAsync(done -> combine(reports));
     }
 
-    /** A report does not say how many verdicts it counts. 0.10.0 has one fewer than later releases, so each side goes by the other's. */
-    private int verdictsOf(int node) {
-        boolean lacksExpired = Upgrade.programIn(registry.table(Tables.LEVELS), node)
-                .filter(program -> program.levels().highest() == Levels.FIRST)
-                .isPresent();
-        return Verdict.EXPIRED.ordinal() + (lacksExpired ? 0 : 1);
-    }
-
-    private ByteBuffer reportFor(int node) {
+    private ByteBuffer report() {
         var out = new ByteWriter().putByte(VERSION);
-        ledger.write(out, verdictsOf(node));
+        ledger.write(out);
         List<SensorEstimate> estimates = localEstimates.get();
         out.putVarint(estimates.size());
         for (SensorEstimate estimate : estimates) {
@@ -213,10 +201,9 @@ public final class SensorEndpoints implements Endpoints {
         var estimates = new HashMap<String, List<SensorEstimate>>();
         var missing = new ArrayList<Integer>();
         reports.forEach((node, report) -> {
-            int verdicts = verdictsOf(node);
             report.join()
-                    .filter(bytes -> isReadable(bytes, verdicts))
-                    .ifPresentOrElse(bytes -> read(bytes, verdicts, tallies, estimates), () -> missing.add(node));
+                    .filter(bytes -> isReadable(bytes))
+                    .ifPresentOrElse(bytes -> read(bytes, tallies, estimates), () -> missing.add(node));
         });
         long now = ledger.now();
         Map<String, SensorHabits> known = memory.habits(now);
@@ -238,9 +225,9 @@ public final class SensorEndpoints implements Endpoints {
     }
 
     /** One that is not must spoil none of the others. */
-    private static boolean isReadable(ByteBuffer report, int verdicts) {
+    private static boolean isReadable(ByteBuffer report) {
         try {
-            read(report.duplicate(), verdicts, new HashMap<>(), new HashMap<>());
+            read(report.duplicate(), new HashMap<>(), new HashMap<>());
             return true;
         } catch (FormatException e) {
             return false;
@@ -248,13 +235,10 @@ public final class SensorEndpoints implements Endpoints {
     }
 
     private static void read(
-            ByteBuffer report,
-            int verdicts,
-            Map<String, SensorTally> tallies,
-            Map<String, List<SensorEstimate>> estimates) {
+            ByteBuffer report, Map<String, SensorTally> tallies, Map<String, List<SensorEstimate>> estimates) {
         var in = new ByteReader(report).expectVersion("a node's report on sensors", VERSION);
         for (int left = in.getCount(); left > 0; left--) {
-            tallies.computeIfAbsent(in.getString(), sensor -> new SensorTally()).add(in, verdicts);
+            tallies.computeIfAbsent(in.getString(), sensor -> new SensorTally()).add(in);
         }
         for (int left = in.getCount(); left > 0; left--) {
             var estimate =

@@ -14,7 +14,6 @@ import harborwatch.history.Chunk;
 import harborwatch.history.History;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
-import harborwatch.model.Levels;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.updates.Cursor;
@@ -189,8 +188,7 @@ class PictureEndpointsTest {
     @Test
     void badRequestsAreRefusedWithTheirCause() throws IOException {
         start(1);
-        String lostCursor =
-                new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text(Levels.FIRST);
+        String lostCursor = new Cursor(true, new TreeMap<>(Map.of(0, new LogPosition(1L << 40, 1L << 40)))).text();
 
         assertRefused("/v1/view?coarse=true", 400, "coarse needs format=binary");
         assertRefused("/v1/updates?after=yesterday", 400, "not a cursor");

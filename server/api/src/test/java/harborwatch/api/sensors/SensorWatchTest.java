@@ -2,7 +2,6 @@ package harborwatch.api.sensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.control.registry.Tables;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.UntrackedReport;
@@ -32,7 +31,6 @@ public class SensorWatchTest implements Peers {
     private volatile Set<Integer> reachable = Set.of(1, 2, 3);
     private volatile Set<String> dead = Set.of();
 
-    private volatile int verdicts = 10;
     private final FakeNode registry = new FakeNode();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final SensorLedger ofNode2 = ledger();
@@ -90,17 +88,6 @@ public class SensorWatchTest implements Peers {
         reportAndWatch();
     }
 
-    @Test
-    void theShorterReportOfRelease0100IsReadOnceThatNodeIsKnownToRunIt() {
-        reportAndWatch();
-        verdicts = 9;
-        sensors.judge().join();
-
-        registry.tables.remove("sensors");
-        registry.tables.put(Tables.LEVELS, Map.of("2", "1 1 0.10.0"));
-        reportAndWatch();
-    }
-
     @ParameterizedTest
     @CsvSource({"1, false", "11, true"})
     void aDirectionFinderIsListedAndIsDeadOnlyIfItsBearingsWereSteady(int minutes, boolean isDead) {
@@ -115,7 +102,7 @@ public class SensorWatchTest implements Peers {
             nowMs.addAndGet(5_000);
         }
 
-        assertThat(ByteWriter.bytesOf(out -> ofNode2.write(out, verdicts)))
+        assertThat(ByteWriter.bytesOf(out -> ofNode2.write(out)))
                 .asString(StandardCharsets.ISO_8859_1)
                 .contains("finder");
         assertThat(dead.contains("finder")).isEqualTo(isDead);
@@ -141,7 +128,7 @@ public class SensorWatchTest implements Peers {
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         var report = new ByteWriter().putByte(1);
-        (node == 2 ? ofNode2 : ledger()).write(report, verdicts);
+        (node == 2 ? ofNode2 : ledger()).write(report);
         return reachable.contains(node)
                 ? CompletableFuture.completedFuture(report.putVarint(0).view())
                 : CompletableFuture.failedFuture(new IOException("the link is down"));

@@ -1,12 +1,9 @@
 package harborwatch.control.state;
 
-import harborwatch.control.registry.Tables;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.stream.cluster.Peers;
-import harborwatch.stream.log.ReplicatedLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,7 +25,6 @@ import java.util.function.Predicate;
 public final class StateCopy {
     private static final String PULL = "state";
     private static final String NEWS = "state-news";
-    private static final String COMPARE = "state-compare";
     private static final int VERSION = 1;
     private static final int IN_PIECES = 2;
     private static final long PULL_TIMEOUT_MS = 3000;
@@ -37,9 +33,6 @@ public final class StateCopy {
     private static final long PIECE_TIMEOUT_MS = 60_000;
 
     private static final long NEWS_TIMEOUT_MS = 300;
-
-    /** So far ahead that no changes make up for it before the controller has noticed. */
-    private static final long RIVALS_LEAD = 1_000;
 
     private final Peers peers;
     private final Executor executor;
@@ -63,10 +56,6 @@ public final class StateCopy {
                 (from, news) -> new Pull(from, versionIn(new ByteReader(news)), false)
                         .run()
                         .thenApply(_ -> news));
-        peers.respond(COMPARE, (_, request) -> {
-            var in = new ByteReader(request);
-            return CompletableFuture.completedFuture(ByteBuffer.allocate(isRival(versionIn(in), in.getLong()) ? 1 : 0));
-        });
     }
 
     public ClusterState get() {
@@ -110,17 +99,13 @@ public final class StateCopy {
 
     /** Completes once this copy holds {@code version}, which the controller's leader has just given as its own. */
     public CompletableFuture<Void> fetch(int leader, long version) {
-        return new Pull(leader, version, true)
-                .run()
-                .thenCompose(_ -> isRivalOf(leader, version))
-                .thenAccept(isRival -> {
-                    if (isRival || !new Leaps(state).lineage().includes(version)) {
-                        var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
-                        throw new CompletionException(
-                                new IOException("this node's state is not of the controller's history"));
-                    }
-                    isConfirmed = true;
-                });
+        return new Pull(leader, version, true).run().thenRun(() -> {
+            if (!new Leaps(state).lineage().includes(version)) {
+                var _ = peers.request(leader, NEWS, ownVersion().view(), NEWS_TIMEOUT_MS);
+                throw new CompletionException(new IOException("this node's state is not of the controller's history"));
+            }
+            isConfirmed = true;
+        });
     }
 
     /** Has the other nodes catch up with this copy now, and gives those that did not. Heartbeats reach them. */
@@ -164,39 +149,13 @@ public final class StateCopy {
         listeners.forEach(listener -> listener.accept(before, next));
     }
 
-    /** A state that leaps needs no such question, and a leader of 0.12.0 cannot answer it. */
-    private CompletableFuture<Boolean> isRivalOf(int leader, long version) {
-        ClusterState own = state;
-        if (new Upgrade(own).level() >= Levels.THIRD || own.tableChars() < ReplicatedLog.MAX_ENTRY_BYTES / 3) {
-            return CompletableFuture.completedFuture(false);
-        }
-        ByteWriter question = naming(version).putLong(new Forks(own).markAt(version));
-        return peers.request(leader, COMPARE, question.view(), PULL_TIMEOUT_MS)
-                .handle((reply, failure) -> failure == null && reply.hasRemaining());
-    }
-
-    /** Whether another copy has other {@link Forks} than this one had at its version. If so, the controller must leap. */
-    private synchronized boolean isRival(long version, long mark) {
-        boolean isRival = version <= state.version()
-                && new Forks(state).markAt(version) != mark
-                && new Leaps(state).lineage().includes(version);
-        if (isRival && version >= Leaps.lastIn(state.table(Tables.LEAPS))) {
-            rivalVersion = Math.max(rivalVersion, state.version() + RIVALS_LEAD);
-        }
-        return isRival;
-    }
-
-    /** Releases up to 0.12.0 name no piece, and pass over the name of one. */
     private ByteBuffer answer(int node, ByteBuffer request) {
         var in = new ByteReader(request);
         long version = versionIn(in);
-        if (in.remaining() == 0) {
-            return ByteBuffer.wrap(updates.allSince(version));
-        }
         var out = new ByteWriter().putByte(IN_PIECES);
         long id = in.getLong();
         int offset = in.getVarintAsInt();
-        boolean needsAll = in.remaining() > 0 && new Forks(state).markAt(version) != in.getLong();
+        boolean needsAll = new Forks(state).markAt(version) != in.getLong();
         updates.pieceFor(node, version, needsAll, id, offset).write(out);
         return out.view();
     }

@@ -51,11 +51,6 @@ final class Updates {
         state = whole;
     }
 
-    /** In one message, which is all that releases up to 0.12.0 can take. */
-    byte[] allSince(long version) {
-        return since(version, false).bytes();
-    }
-
     /** The piece of an update that a node asks for, or else the first of a new one. */
     Piece pieceFor(int node, long version, boolean needsAll, long id, int offset) {
         Update begun = underWayByNode.getIfPresent(node);

@@ -20,7 +20,7 @@ final class Doorkeeper {
     private final Map<Integer, Origin> origins = new ConcurrentHashMap<>();
     private final Map<Integer, String> mismatches = new ConcurrentHashMap<>();
     private volatile Origin origin = Origin.NONE;
-    private volatile ClusterLevel level = new ClusterLevel(Levels.OWN, Levels.FIRST, _ -> true);
+    private volatile ClusterLevel level = new ClusterLevel(Levels.OWN, Levels.OWN.lowest(), _ -> true);
 
     Doorkeeper(int self) {
         this.self = self;

@@ -2,7 +2,6 @@ package harborwatch.picture.alerts;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.updates.CursorText;
 import harborwatch.picture.updates.PlaceCodec;
@@ -19,7 +18,7 @@ public final class AlertCursor {
     /** Apart from the versions of the update stream's cursors, so that neither passes for the other. */
     private static final int VERSION = 65;
 
-    /** From level 2. */
+    /** The one that is written. */
     private static final int SHORT_VERSION = 66;
 
     /** By shard. Null for one that was missing when the stream began. A shard beyond the end was added later. */
@@ -100,13 +99,9 @@ public final class AlertCursor {
     }
 
     /** Safe in a URL as it is. */
-    public String text(int level) {
-        boolean isShort = level >= Levels.SECOND;
-        var places = new PlaceCodec(isShort);
-        var out = new ByteWriter()
-                .putByte(isShort ? SHORT_VERSION : VERSION)
-                .putVarint(beganMs)
-                .putSignedVarint(timeMs - beganMs);
+    public String text() {
+        var places = new PlaceCodec(true);
+        var out = new ByteWriter().putByte(SHORT_VERSION).putVarint(beganMs).putSignedVarint(timeMs - beganMs);
         out.putVarint(positions.size());
         for (LogPosition position : positions) {
             out.putByte(position == null ? 0 : 1);
@@ -116,7 +111,6 @@ public final class AlertCursor {
         }
         out.putVarint(floors.size());
         floors.forEach((alert, version) -> out.putVarint(alert).putVarint(version));
-        // 0.10.0 reads no further.
         if (!isComplete()) {
             out.putVarint(joins.size());
             joins.forEach((shard, sequence) -> out.putVarint(shard).putVarint(sequence));

@@ -87,7 +87,7 @@ final class AlertRead {
                 .forEach(cursor::onGivenEarly);
         if (cursor.floors.size() <= MOST_FLOORS) {
             result.complete(new AlertList(
-                    wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text(loop.level())));
+                    wanted(sure).toList(), numbersOf(missing), wanted(unsure).toList(), cursor.text()));
         } else if (++rounds < MOST_ROUNDS) {
             beforeBarriers = cursor;
             barriers = new Barriers(loop);

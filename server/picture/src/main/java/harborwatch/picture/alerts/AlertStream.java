@@ -194,7 +194,7 @@ final class AlertStream {
         if (readers.stream().noneMatch(ChangeReader::isFetching)) {
             cursor.timeMs = loop.context().wallTimeMs().getAsLong();
         }
-        pieces.add(lines.cursor(cursor.text(loop.level()), missing, skipped));
+        pieces.add(lines.cursor(cursor.text(), missing, skipped));
         skipped.clear();
         subscriber.send(pieces);
         hasSent = true;

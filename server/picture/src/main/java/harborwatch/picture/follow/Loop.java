@@ -53,11 +53,6 @@ public final class Loop {
         return context;
     }
 
-    /** The cluster's, for codecs. */
-    public int level() {
-        return context.directory().level().get();
-    }
-
     /** Sets what {@link #wake} runs. */
     public void setWork(Supplier<Need> work) {
         this.work = work;

@@ -126,7 +126,7 @@ final class Bypass {
                 lacksAny = true;
             }
         }
-        return !lacksAny || (commit.listsArrivals() && held.hasRoomFor(toHold(commit, merged)));
+        return !lacksAny || commit.listsArrivals();
     }
 
     private List<Arrival> toHold(Commit commit, IntToLongFunction merged) {

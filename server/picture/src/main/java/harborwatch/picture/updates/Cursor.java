@@ -3,7 +3,6 @@ package harborwatch.picture.updates;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
-import harborwatch.model.Levels;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.shard.ShardConfig;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ public record Cursor(
         SortedMap<Integer, Ahead> ahead,
         SortedMap<Long, Long> held,
         List<Adoption> adoptions) {
-    /** Version 1 has no time, 2 no joins, and 3 nothing ahead. Level 2 writes version 5, which has adoptions and is shorter. */
+    /** Version 1 has no time, 2 no joins, and 3 nothing ahead. Version 4 has no adoptions. Clients may hold any through a stop for an upgrade. */
     private static final int VERSION = 5;
 
     /**
@@ -60,33 +59,26 @@ public record Cursor(
     }
 
     /** Safe in a URL as it is. */
-    public String text(int level) {
-        int version = level >= Levels.SECOND || !adoptions.isEmpty() ? VERSION : ahead.isEmpty() ? 3 : 4;
-        var places = new PlaceCodec(version == VERSION);
+    public String text() {
+        var places = new PlaceCodec(true);
         var out = new ByteWriter()
-                .putByte(version)
+                .putByte(VERSION)
                 .putByte(isWhole ? 1 : 0)
                 .putVarint(logTime)
                 .putVarint(positions.size());
-        positions.forEach(
-                (shard, position) -> places.write(namesShards(version) ? out.putVarint(shard) : out, position));
+        positions.forEach((shard, position) -> places.write(isWhole ? out : out.putVarint(shard), position));
         out.putVarint(joins.size());
         joins.forEach((shard, join) -> out.putVarint(shard).putVarint(join.time));
-        if (version >= 4) {
-            out.putVarint(ahead.size());
-            ahead.forEach((shard, at) ->
-                    places.write(out.putVarint(shard), at.position).putVarint(at.epoch));
-            out.putVarint(held.size());
-            held.forEach((track, first) -> out.putLong(track).putVarint(first));
+        out.putVarint(ahead.size());
+        ahead.forEach(
+                (shard, at) -> places.write(out.putVarint(shard), at.position).putVarint(at.epoch));
+        out.putVarint(held.size());
+        held.forEach((track, first) -> out.putLong(track).putVarint(first));
+        out.putVarint(adoptions.size());
+        for (Adoption each : adoptions) {
+            places.write(out.putVarint(each.shard), each.after).putVarint(each.last);
+            out.putVarint(each.sender).putVarint(each.lostAfter);
         }
-        if (version == VERSION) {
-            out.putVarint(adoptions.size());
-            for (Adoption each : adoptions) {
-                places.write(out.putVarint(each.shard), each.after).putVarint(each.last);
-                out.putVarint(each.sender).putVarint(each.lostAfter);
-            }
-        }
-        // 0.10.0 reads no further.
         joins.values().forEach(join -> out.putVarint(join.heardEpoch));
         return CursorText.of(out);
     }

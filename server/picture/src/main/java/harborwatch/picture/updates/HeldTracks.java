@@ -1,6 +1,5 @@
 package harborwatch.picture.updates;
 
-import harborwatch.model.Levels;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
@@ -56,11 +55,6 @@ final class HeldTracks {
     void addTo(Cursor cursor) {
         cursor.held().putAll(named);
         cursor.adoptions().addAll(adoptions);
-    }
-
-    /** 0.10.0 could not resume from a cursor that has adoptions. */
-    boolean hasRoomFor(List<Arrival> arrivals) {
-        return canName(arrivals) || feeds.loop().level() >= Levels.SECOND;
     }
 
     /**

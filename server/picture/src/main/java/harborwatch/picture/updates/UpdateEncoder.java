@@ -65,11 +65,11 @@ final class UpdateEncoder {
         return bytes;
     }
 
-    byte[] cursor(Cursor cursor, int level, long behindMs, UpdateQuery query) {
+    byte[] cursor(Cursor cursor, long behindMs, UpdateQuery query) {
         if (query.binary()) {
-            return new UpdateFrame.Cursor(cursor.text(level), cursor.logTime()).toBytes(query.version());
+            return new UpdateFrame.Cursor(cursor.text(), cursor.logTime()).toBytes(query.version());
         }
-        json.put(CURSOR).putString(cursor.text(level)).put(LOG_TIME).putNumber(cursor.logTime());
+        json.put(CURSOR).putString(cursor.text()).put(LOG_TIME).putNumber(cursor.logTime());
         if (behindMs >= LEAST_TOLD_LAG_MS) {
             json.put(BEHIND).putNumber(behindMs);
         }

@@ -197,7 +197,7 @@ final class UpdateStream {
     }
 
     private void sendWithCursor(List<byte[]> pieces, Merge merge, long nowMs) {
-        pieces.add(encoder.cursor(merge.cursor(), feeds.loop().level(), behindMs + feeds.latenessMs(), query));
+        pieces.add(encoder.cursor(merge.cursor(), behindMs + feeds.latenessMs(), query));
         subscriber.send(pieces);
         cursorDueAtMs = nowMs + CURSOR_INTERVAL_MS;
     }

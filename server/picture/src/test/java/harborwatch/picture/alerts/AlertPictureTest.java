@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.model.FormatException;
-import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.PictureException.Reason;
@@ -217,7 +216,7 @@ final class AlertPictureTest {
         cluster.run(2_000);
 
         assertThat(watcher.end).extracting(PictureException::reason).isEqualTo(Reason.GONE);
-        assertThatThrownBy(() -> AlertCursor.parse(new Cursor(true, new TreeMap<>()).text(Levels.FIRST)))
+        assertThatThrownBy(() -> AlertCursor.parse(new Cursor(true, new TreeMap<>()).text()))
                 .isInstanceOf(FormatException.class);
     }
 

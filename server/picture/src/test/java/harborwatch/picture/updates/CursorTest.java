@@ -2,14 +2,11 @@ package harborwatch.picture.updates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Levels;
 import harborwatch.stream.commit.LogPosition;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorTest {
     private static final long YEAR_MS = 365 * 86_400_000L;
@@ -24,16 +21,15 @@ class CursorTest {
             cursor.positions().put(shard, new LogPosition(commits + random.nextInt(1_000), skipped + commits));
         }
 
-        assertThat(cursor.text(Levels.SECOND)).hasSizeLessThan(16_000);
-        assertThat(Cursor.parse(cursor.text(Levels.SECOND))).isEqualTo(cursor);
+        assertThat(cursor.text()).hasSizeLessThan(16_000);
+        assertThat(Cursor.parse(cursor.text())).isEqualTo(cursor);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Levels.FIRST, Levels.SECOND})
-    void aNarrowOneKeepsItsShardsAndHowTheyJoin(int level) {
+    @Test
+    void aNarrowOneKeepsItsShardsAndHowTheyJoin() {
         var cursor = new Cursor(false, new TreeMap<>(Map.of(3, new LogPosition(70, 9_000), 700, LogPosition.START)));
         cursor.joins().put(3, new Cursor.Join(1_800_000_000_000L, 9));
 
-        assertThat(Cursor.parse(cursor.text(level))).isEqualTo(cursor);
+        assertThat(Cursor.parse(cursor.text())).isEqualTo(cursor);
     }
 }

@@ -83,11 +83,11 @@ public final class SensorLedger {
         return clock.millis();
     }
 
-    public void write(ByteWriter out, int verdicts) {
+    public void write(ByteWriter out) {
         sweep(clock.millis());
         Map<String, SensorTally> current = new HashMap<>(tallies);
         out.putVarint(current.size());
-        current.forEach((sensor, tally) -> tally.write(out.putString(sensor), verdicts));
+        current.forEach((sensor, tally) -> tally.write(out.putString(sensor)));
     }
 
     private SensorTally tally(String sensor, long now) {

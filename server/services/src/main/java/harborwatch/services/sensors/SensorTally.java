@@ -66,19 +66,19 @@ public final class SensorTally {
         return Math.max(lastHeard, lastRefusedAt);
     }
 
-    /** With the counts of the first so many verdicts. */
-    synchronized void write(ByteWriter out, int verdicts) {
+    /** It does not say how many verdicts it counts, so a new verdict needs a new version. */
+    synchronized void write(ByteWriter out) {
         out.putVarint(bursts)
                 .putVarint(received)
                 .putVarint(lastHeard)
                 .putVarint(lastRefusedAt)
                 .putString(lastRefusal);
         out.putFloat((float) recentReports).putFloat((float) recentLatenessMs);
-        Arrays.stream(refused, 0, verdicts).forEach(out::putVarint);
+        Arrays.stream(refused).forEach(out::putVarint);
     }
 
     /** Adds a tally that {@link #write} wrote. */
-    public synchronized void add(ByteReader in, int verdicts) {
+    public synchronized void add(ByteReader in) {
         bursts = Math.max(bursts, in.getVarintAsInt());
         received += in.getVarint();
         long heard = in.getVarint();
@@ -91,7 +91,7 @@ public final class SensorTally {
         fadeTo(heard);
         recentReports += in.getFloat() * fading(lastHeard - heard);
         recentLatenessMs += in.getFloat() * fading(lastHeard - heard);
-        for (int reason = 0; reason < verdicts; reason++) {
+        for (int reason = 0; reason < refused.length; reason++) {
             refused[reason] += in.getVarint();
         }
     }

@@ -40,7 +40,7 @@ class CollidingNamesTest {
         assertCostsLittleMore(names -> {
             var ledger = new SensorLedger(100_000, InstantSource.system());
             names.forEach(name -> ledger.onRefused(name, 1, Verdict.LATE, ""));
-            ledger.write(new ByteWriter(), Verdict.values().length);
+            ledger.write(new ByteWriter());
         });
     }
 

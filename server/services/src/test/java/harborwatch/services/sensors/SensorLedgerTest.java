@@ -27,7 +27,7 @@ class SensorLedgerTest {
         hear("radar-after");
 
         var out = new ByteWriter();
-        ledger.write(out, Verdict.values().length);
+        ledger.write(out);
         assertThat(new ByteReader(out.toBytes()).getCount()).isLessThanOrEqualTo(100);
         assertThat(new String(out.toBytes(), ISO_8859_1)).contains("radar-before", "radar-after");
     }

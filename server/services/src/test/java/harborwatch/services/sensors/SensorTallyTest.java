@@ -28,8 +28,8 @@ class SensorTallyTest {
         var sum = new SensorTally();
         for (SensorTally tally : List.of(second, first)) {
             var out = new ByteWriter();
-            tally.write(out, Verdict.values().length);
-            sum.add(new ByteReader(out.view()), Verdict.values().length);
+            tally.write(out);
+            sum.add(new ByteReader(out.view()));
         }
 
         SensorHealth.Traffic traffic = sum.traffic(now);

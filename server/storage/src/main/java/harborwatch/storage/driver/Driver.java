@@ -12,7 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /**
  * Gives all of a node's {@link RunningLog}s their messages and their time. It has one thread, for deadlines, so that
@@ -39,12 +38,12 @@ public final class Driver implements AutoCloseable {
     private volatile boolean running = true;
 
     /** The {@code workers} read the disk for logs that are behind. */
-    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe, LongSupplier epochMs) {
+    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe) {
         this.links = links;
         this.workers = workers;
         this.room = room;
         this.canServe = canServe;
-        node = new LocalNode(links.self(), Driver::nowMs, epochMs);
+        node = new LocalNode(links.self(), Driver::nowMs);
         links.listen(APPENDS, this::receive);
         links.listen(SIGNALS, this::receive);
         links.onLost(peer -> logs.values().forEach(log -> log.step(raft -> raft.onLinkClosed(peer))));

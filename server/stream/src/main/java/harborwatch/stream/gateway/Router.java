@@ -4,7 +4,6 @@ import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
-import harborwatch.model.Levels;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -327,12 +326,9 @@ public final class Router {
         part.request().close(part.shard(), refusals, answered);
     }
 
-    /** Another attempt may still save the report before the caller's own deadline, or on a node of 0.10.0, which heeds none. */
+    /** Another attempt may still save the report before the caller's own deadline. */
     private Verdict verdictOf(int answer, boolean isPastCallersDeadline) {
-        return answer == Verdict.EXPIRED.code()
-                        && (!isPastCallersDeadline || directory.level().get() < Levels.SECOND)
-                ? Verdict.OVERLOAD
-                : Verdict.of(answer);
+        return answer == Verdict.EXPIRED.code() && !isPastCallersDeadline ? Verdict.OVERLOAD : Verdict.of(answer);
     }
 
     private static List<Part> redirected(Part part, Answered answered) {

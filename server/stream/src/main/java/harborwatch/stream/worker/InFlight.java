@@ -1,6 +1,5 @@
 package harborwatch.stream.worker;
 
-import harborwatch.model.Levels;
 import harborwatch.stream.commit.Commit;
 
 /**
@@ -8,11 +7,8 @@ import harborwatch.stream.commit.Commit;
  * the quickest commit of late, so a log that is slow for want of CPU or bandwidth gets fewer and larger records.
  */
 final class InFlight {
-    /** The readers of 0.10.0 rely on this. */
-    private static final int MOST_AT_FIRST_LEVEL = 3;
-
     /** Records that are full would gain nothing by waiting, so any log takes this many. */
-    static final int MOST_IF_FULL = MOST_AT_FIRST_LEVEL;
+    static final int MOST_IF_FULL = 3;
 
     private static final long WINDOW_MS = 2_000;
 
@@ -37,9 +33,9 @@ final class InFlight {
     }
 
     /** A commit may take half as long again as the quickest, and still hold up no beat. One that takes twice as long has met a queue. */
-    int most(int level) {
+    int most() {
         long distanceMs = Math.min(quickestMs, quickestBeforeMs);
         long beats = lastMs > 2 * distanceMs ? 0 : 3 * distanceMs / (2 * tickMs);
-        return (int) Math.min(1 + beats, level < Levels.SECOND ? MOST_AT_FIRST_LEVEL : Commit.MOST_IN_FLIGHT);
+        return (int) Math.min(1 + beats, Commit.MOST_IN_FLIGHT);
     }
 }

@@ -411,9 +411,8 @@ final class Worker {
         if (pending.isEmpty() || sitsOutStall || !stepper.composer().hasTracker()) {
             return pending.isEmpty();
         }
-        int level = context.directory().level().get();
         return (queue.hasFullStep() && pending.size() < InFlight.MOST_IF_FULL)
-                || (pending.size() < inFlight.most(level) && !queue.isOverloaded() && !log.areLinksFull());
+                || (pending.size() < inFlight.most() && !queue.isOverloaded() && !log.areLinksFull());
     }
 
     private Stream<Batch> unanswered() {

@@ -2,7 +2,6 @@ package harborwatch.stream.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.model.Levels;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -38,15 +37,14 @@ class InFlightTest {
     }
 
     @Test
-    void theFirstLevelKeepsToThreeAndOneQuickCommitShowsThatALogIsNear() {
+    void oneQuickCommitShowsThatALogIsNear() {
         var inFlight = new InFlight(25);
         inFlight.onCommit(150, 0);
         inFlight.onCommit(150, 2_000);
-        assertThat(inFlight.most(Levels.FIRST)).isEqualTo(3);
-        assertThat(inFlight.most(Levels.SECOND)).isEqualTo(10);
+        assertThat(inFlight.most()).isEqualTo(10);
 
         inFlight.onCommit(5, 2_100);
 
-        assertThat(inFlight.most(Levels.SECOND)).isOne();
+        assertThat(inFlight.most()).isOne();
     }
 }

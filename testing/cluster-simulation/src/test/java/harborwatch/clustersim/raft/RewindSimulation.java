@@ -4,8 +4,6 @@ import static harborwatch.clustersim.raft.Invariants.require;
 
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Raft;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,8 +25,6 @@ public final class RewindSimulation {
     /** No message outlives this. */
     private static final long RESTORING_MS = 6000;
 
-    private static final long TODAY_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
-
     private record Snapshot(List<Integer> members, Map<Integer, Disk> disks) {
         Disk of(Server server) {
             return disks.getOrDefault(server.node, new Disk()).copy();
@@ -37,8 +33,6 @@ public final class RewindSimulation {
 
     private final RaftSimulation log;
     private final SplittableRandom random;
-    private final boolean readsClocks;
-    private final boolean bootsAtOneTime;
     private final List<Snapshot> snapshots = new ArrayList<>();
     private List<Server> strays = List.of();
     private LogEnd served = LogEnd.EMPTY;
@@ -46,11 +40,9 @@ public final class RewindSimulation {
     private boolean hasVouched;
     private int elections;
 
-    private RewindSimulation(long seed, boolean bootsAtOneTime) {
-        this.bootsAtOneTime = bootsAtOneTime;
+    private RewindSimulation(long seed) {
         log = RaftSimulation.withSoundDisks(seed, seed % 3 == 0 ? 5 : 3);
         random = log.random.split();
-        readsClocks = random.nextBoolean();
         log.onServed = (server, entry) -> {
             if (!strays.contains(server) && entry.tag() > rewoundAfter && served.isBefore(entry.end())) {
                 log.invariants.requireInLog(served, entry.term(), entry.end());
@@ -72,17 +64,12 @@ public final class RewindSimulation {
 
     /** Throws {@link AssertionError} at the first broken {@link Rule}. */
     public static void run(long seed) {
-        new RewindSimulation(seed, false).runRounds();
+        new RewindSimulation(seed).runRounds();
     }
 
-    /** The same before an upgrade is finalized, on machines whose clocks read the same at every boot. */
-    public static void runWithoutBatteries(long seed) {
-        new RewindSimulation(seed, true).runRounds();
-    }
-
-    /** The same, with more elections between two boots than an era of that time has terms. */
+    /** The same, with many elections between two boots. */
     public static void runWithManyElections(long seed) {
-        var simulation = new RewindSimulation(seed, true);
+        var simulation = new RewindSimulation(seed);
         simulation.elections = 100;
         simulation.runRounds();
     }
@@ -121,7 +108,7 @@ public final class RewindSimulation {
         settle();
         if (random.nextBoolean()) {
             log.servers.forEach(Server::cutPower);
-            log.servers.forEach(this::boot);
+            log.servers.forEach(Server::start);
             settle();
         }
         if (random.nextInt(4) == 0) {
@@ -139,7 +126,7 @@ public final class RewindSimulation {
         log.servers.forEach(server -> putBack(server, old));
         log.operator.placeOn(old.members);
         log.scheduler.runFor(RESTORING_MS);
-        log.servers.forEach(this::boot);
+        log.servers.forEach(Server::start);
         strike();
         await(() -> !served.equals(LogEnd.EMPTY));
     }
@@ -151,7 +138,7 @@ public final class RewindSimulation {
         rest.forEach(server -> putBack(server, old));
         log.scheduler.runFor(RESTORING_MS);
         for (Server server : rest) {
-            boot(server);
+            server.start();
             server.tell(Raft::recoverUnsafely);
         }
         await(() -> !served.equals(LogEnd.EMPTY));
@@ -173,15 +160,6 @@ public final class RewindSimulation {
             server.cutPower();
         }
         server.setDisk(diskOf(server).replacedBy(anySnapshot().of(server)));
-        boot(server);
-    }
-
-    private void boot(Server server) {
-        long mostOffMs = Duration.ofDays(random.nextBoolean() ? 300 : 40_000).toMillis();
-        server.epochOffsetMs = readsClocks ? TODAY_MS + random.nextLong(-mostOffMs, mostOffMs) : 0;
-        if (bootsAtOneTime) {
-            server.setEpochMs(TODAY_MS);
-        }
         server.start();
     }
 

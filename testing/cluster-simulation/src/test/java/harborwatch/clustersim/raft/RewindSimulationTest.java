@@ -24,12 +24,7 @@ class RewindSimulationTest {
     }
 
     @Test
-    void norIfEveryBootReadsTheSameTimeBeforeTheUpgradeIsFinalized() {
-        assertThatNoneBreaks(SEEDS / 10, RewindSimulation::runWithoutBatteries);
-    }
-
-    @Test
-    void norIfAnEraOfThatTimeRunsOutOfTerms() {
+    void norAfterManyElections() {
         assertThatNoneBreaks(SEEDS / 100, RewindSimulation::runWithManyElections);
     }
 

@@ -24,11 +24,7 @@ final class Server implements Driver.Surroundings {
     Disk backup = new Disk();
     long stalledUntilMs;
 
-    /** 0 if eras take no notice of its clock. */
-    long epochOffsetMs;
-
     private final RaftSimulation simulation;
-    private final long createdMs;
     private final long clockOffsetMs;
     private final long gainsOneMsEvery;
     private final int slowestWriteMs;
@@ -40,11 +36,10 @@ final class Server implements Driver.Surroundings {
     Server(RaftSimulation simulation, int node) {
         this.simulation = simulation;
         this.node = node;
-        createdMs = simulation.scheduler.nowMs();
         clockOffsetMs = simulation.random.nextLong(-1L << 42, 1L << 42);
         gainsOneMsEvery = simulation.random.nextLong(10, 1000);
         slowestWriteMs = simulation.drawsSlow(3) ? 60 : 4;
-        localNode = new LocalNode(node, this::clockMs, () -> 0);
+        localNode = new LocalNode(node, this::clockMs);
     }
 
     @Nullable
@@ -54,7 +49,7 @@ final class Server implements Driver.Surroundings {
 
     void start() {
         if (driver == null && disk != null) {
-            localNode = new LocalNode(node, this::clockMs, this::epochMs);
+            localNode = new LocalNode(node, this::clockMs);
             driver = new Driver(
                     0,
                     node,
@@ -142,14 +137,6 @@ final class Server implements Driver.Surroundings {
     public long clockMs() {
         long nowMs = simulation.scheduler.nowMs();
         return clockOffsetMs + nowMs + nowMs / gainsOneMsEvery;
-    }
-
-    void setEpochMs(long time) {
-        epochOffsetMs = time - (simulation.scheduler.nowMs() - createdMs);
-    }
-
-    private long epochMs() {
-        return epochOffsetMs == 0 ? 0 : epochOffsetMs + simulation.scheduler.nowMs() - createdMs;
     }
 
     @Override
