@@ -1,5 +1,6 @@
 package harborwatch.feeds.ais;
 
+import java.util.stream.Collectors;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,6 +37,8 @@ public final class AisCsvDecoder extends LineDecoder {
     private static final Pattern BEACON_TEST = Pattern.compile("(SART|MOB|EPIRB) TEST");
     private static final int LAST_TYPE_WITH_STATUS = 3;
     private static final int LONG_RANGE_TYPE = 27;
+    private static final int SAMPLED_ROWS = 20;
+    private static final int MOST_SHOWN = 20;
 
     // The most that AIS can state.
     private static final double DEEPEST_DRAUGHT_M = 25.5;
@@ -69,6 +72,7 @@ public final class AisCsvDecoder extends LineDecoder {
     // The lines so far of a row whose quoted field goes on.
     private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
     private String unclosedPlace = "";
+    private int rowsToSample;
 
     public AisCsvDecoder(Decoding out) {
         super(out);
@@ -274,9 +278,12 @@ public final class AisCsvDecoder extends LineDecoder {
             throw new FormatException(
                     "the header has no time column; name it BaseDateTime, Timestamp or Time (" + place.get() + ")");
         }
-        if (!header.has(Column.MMSI) && !header.isOfAircraft()) {
-            out.assume("the header has no MMSI column, so the positions have no identities");
+        if (!header.has(Column.MMSI) && !header.has(Column.ICAO)) {
+            String unread = header.unread().stream().limit(MOST_SHOWN).map(AisCsvDecoder::shown).collect(Collectors.joining(", "));
+            out.assume("the header has no MMSI column, nor one of ICAO addresses, so the positions have no identities"
+                    + (unread.isEmpty() ? "" : "; these columns are not read: " + unread));
         }
+        rowsToSample = SAMPLED_ROWS;
         if (header.has(Column.STATION_TYPE)) {
             timestamps.expect(DateOrder.DMY); // Only the Danish export has this column.
         }
@@ -288,12 +295,16 @@ public final class AisCsvDecoder extends LineDecoder {
         noteHeading(header.longitude(), header.heading(Column.LON));
         for (String heading : header.notUnderstood()) {
             out.assume("the column " + shown(heading)
-                    + " is not understood, and is left out; headings such as SOG (kn), Speed (m/s) and COG (deg) are");
+                    + " is not understood, and is left out; headings such as MMSI, ICAO, Squawk, Nav status, SOG (kn), Speed (m/s) and COG (deg) are");
         }
         return true;
     }
 
     private void onRow(CsvColumns header, byte[] bytes, double lat, double lon) {
+        if (rowsToSample > 0) {
+            rowsToSample--;
+            refuseUnreadIdentity(header);
+        }
         String stationType = fields.text(header.field(Column.STATION_TYPE));
         double mmsi = fields.isEmpty(header.field(Column.MMSI)) ? 0 : fields.number(header.field(Column.MMSI));
         timestamps.setZone(Objects.requireNonNull(zones).of(fields));
@@ -330,6 +341,16 @@ public final class AisCsvDecoder extends LineDecoder {
             if (row >= 0) {
                 complete(header, row, (int) mmsi, kind);
             }
+        }
+    }
+
+    /** Without their identities, aircraft would pass for ships, and beacons would raise nothing. */
+    private void refuseUnreadIdentity(CsvColumns header) {
+        int field = header.likelyIdentity(fields);
+        if (field >= 0) {
+            throw new FormatException("the column " + shown(header.headings().get(field))
+                    + " seems to hold identities; head it MMSI for ships or ICAO for aircraft, or remove it if it holds neither ("
+                    + place.get() + ")");
         }
     }
 

@@ -29,8 +29,9 @@ final class CsvAircraft {
         String altitude = CsvColumns.plain(header.heading(Column.ALTITUDE));
         metresPerUnit = switch (altitude) {
             case "altbaro", "altgeom" -> Units.FOOT;
-            case "altitude", "alt" -> Double.NaN;
-            default -> header.factor(Column.ALTITUDE);
+            // OpenSky's names, and its unit.
+            case "baroaltitude", "geoaltitude" -> 1;
+            default -> altitude.matches(".*alt(itude)?") ? Double.NaN : header.factor(Column.ALTITUDE);
         };
         // OpenSky's name, and its unit.
         boolean isMetric = CsvColumns.plain(header.heading(Column.SPEED)).equals("velocity");

@@ -1,5 +1,7 @@
 package harborwatch.feeds.ais;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableMap;
 import static harborwatch.feeds.ais.CsvUnit.DEGREES;
 import static harborwatch.feeds.ais.CsvUnit.KNOTS;
 import static harborwatch.feeds.ais.CsvUnit.METRES;
@@ -9,7 +11,6 @@ import com.google.common.base.Suppliers;
 import harborwatch.feeds.text.Fields;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ final class CsvColumns {
         DRAUGHT(METRES, "draught draft"),
         DESTINATION(NONE, "destination"),
         HEADING(DEGREES, "heading trueheading hdg"),
-        ALTITUDE(METRES, "altitude alt baroaltitude geoaltitude altbaro altgeom"),
+        ALTITUDE(METRES, "altitude alt baroaltitude geoaltitude altbaro altgeom pressurealtitude barometricaltitude geometricaltitude"),
         STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat status"),
         SHIP_TYPE(NONE, "vesseltype shiptype"),
         LENGTH(METRES, "length loa"),
@@ -63,12 +64,30 @@ final class CsvColumns {
         }
     }
 
+    /** Those whose absence changes the picture, so that a heading which is only like theirs is worth a word. */
+    private static final ImmutableSet<Column> MISSED = ImmutableSet.of(
+            Column.MMSI, Column.ICAO, Column.SQUAWK, Column.EMERGENCY, Column.STATUS, Column.SPEED, Column.COURSE, Column.HEADING, Column.ALTITUDE);
+
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern BRACKETS = Pattern.compile("[(\\[].*");
     private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]");
-    private static final Pattern OWNER = Pattern.compile("^(ais|vessel|ship|gps|position|properties|reported)");
+    private static final Pattern OWNER = Pattern.compile("^(ais|adsb|vessel|ship|aircraft|target|gps|gnss|position|properties|reported)");
     private static final Pattern TIME_UNIT =
             Pattern.compile("(iso|iso8601|unix|epoch)?(s|sec|seconds|ms|millis|us|ns)?(utc|gmt|z|local)?");
+
+    /** Words that say whose a code is, or that it is one, as in "Aircraft Mode S address (hex)". They change no meaning. */
+    private static final String WHOSE = "(ais|adsb|vessel|ships?|aircraft|target|source|src|sender|transponder|24bit|n|no|nume?ro)*";
+
+    private static final String CODE = "(code|id|ident|identifier|identity|no|nr|num|number|nummer|addr|address|hex|24|bit)*";
+    private static final ImmutableMap<Column, String> CODES = ImmutableMap.of(
+            Column.MMSI, "mmsi|maritimemobileservice",
+            Column.ICAO, "icao|modes|hex|(aircraft|transponder|adsb|24bit)addr(ess)?",
+            Column.SQUAWK, "squawk|sqw?k|ssr|mode3?a|(transponder|xpdr|beacon)code",
+            Column.EMERGENCY, "emergency(status|state|type)?",
+            Column.STATUS, "(status|nav(igation|igational)?(status|state?))(text|name|description)?");
+
+    private static final Pattern LIKE_AN_IDENTITY = Pattern.compile(
+            "(?i)(mmsi:|icao:).+|[2-79]\\d{8}(\\.0)?|(0x|~)?(?=.*[a-f])(?=.*\\d)\\p{XDigit}{6}");
 
     private final int[] fieldOf = new int[Column.values().length];
     private final double[] factorOf = new double[Column.values().length];
@@ -99,6 +118,12 @@ final class CsvColumns {
                 return;
             }
         }
+        CODES.forEach((column, form) -> {
+            if (!has(column)) {
+                fieldOf[column.ordinal()] = freeField(WHOSE + "(" + form + ")" + CODE);
+                factorOf[column.ordinal()] = 1;
+            }
+        });
         // In a table of ships, that would be a track's number.
         if (isOfAircraft() && !has(Column.COURSE) && names.contains("track")) {
             fieldOf[Column.COURSE.ordinal()] = names.indexOf("track");
@@ -236,18 +261,35 @@ final class CsvColumns {
                 .orElse(-1);
     }
 
+    /** In a table that has no column of identities, a field that seems to be one all the same; or -1. */
+    int likelyIdentity(Fields row) {
+        return has(Column.MMSI) || has(Column.ICAO)
+                ? -1
+                : IntStream.range(0, headings.size())
+                        .filter(field -> isFree(field)
+                                && LIKE_AN_IDENTITY.matcher(row.text(field).strip()).matches())
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    /** The headings that nothing is read from. */
+    List<String> unread() {
+        return IntStream.range(0, headings.size())
+                .filter(this::isFree)
+                .mapToObj(headings::get)
+                .filter(heading -> !heading.isBlank())
+                .toList();
+    }
+
     /** The headings that seem to be of a value that is wanted, but whose name or unit is not understood. */
     List<String> notUnderstood() {
         List<String> unread = new ArrayList<>();
         for (Column column : Column.values()) {
             if (has(column) && Double.isNaN(factor(column))) {
                 unread.add(heading(column));
-            } else if (!has(column)
-                    && EnumSet.of(Column.SPEED, Column.COURSE, Column.HEADING).contains(column)) {
+            } else if (!has(column) && MISSED.contains(column)) {
                 var like = Pattern.compile(column.names.replace(' ', '|'));
-                IntStream.range(0, headings.size())
-                        .filter(this::isFree)
-                        .mapToObj(headings::get)
+                unread().stream()
                         .filter(heading -> like.matcher(plain(heading)).find())
                         .forEach(unread::add);
             }

@@ -37,6 +37,9 @@ enum CsvUnit {
     /** Whole numbers of tenths and the like, as in "knots x10", "0.1 kn", "1/10 knot" and "deg E7". */
     private static final Pattern SCALED = Pattern.compile("(01|110|tenths(?:ofa?)?)?(.*?)(?:x1(0+)|1?e([1-7]))?");
 
+    /** As in "ft MSL". A height above the ground is no altitude. */
+    private static final Pattern DATUM = Pattern.compile("(?<=.)(?<!^a)(above)?(a?msl|asl|baro|hae|wgs84|gps)$");
+
     private final Map<String, Double> factors = new HashMap<>();
 
     CsvUnit(Map<String, Double> spellings) {
@@ -47,7 +50,8 @@ enum CsvUnit {
 
     /** What values in that unit are multiplied by; NaN if it is not known. */
     double factor(String text) {
-        Matcher parts = SCALED.matcher(text.startsWith("in") ? text.substring(2) : text);
+        String unit = text.startsWith("in") ? text.substring(2) : text;
+        Matcher parts = SCALED.matcher(this == METRES ? DATUM.matcher(unit).replaceFirst("") : unit);
         if (!parts.matches()) {
             return Double.NaN;
         }

@@ -1,5 +1,6 @@
 package harborwatch.feeds.ais;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static harborwatch.feeds.Heard.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -20,6 +21,10 @@ final class CsvHeadingsTest {
                 "icao24,velocity,heading,baroaltitude,squawk | 3c00a1,100,80,3048,7700",
                 "hex,gs,track,alt_baro,squawk | 3C00A1,194.4,80,10000,7700",
                 "ICAO address,Speed (km/h),Course,Altitude (ft),Squawk | 0x3c00a1,360,80,10000,7700",
+                "ICAO code,Groundspeed (knots),Track (deg true),Altitude (ft MSL),Squawk code | 3C00A1,194.4,80,10000,7700",
+                "Mode-S hex,GS (kt),Track,Pressure altitude (ft),Mode 3/A | 3C00A1,194.4,80,10000,7700",
+                "ICAO 24-bit address,Aircraft speed (m/s),Course,alt_m_amsl,SSR code | 3c00a1,100,80,3048,7700",
+                "AircraftAddress,Speed,Track,GPS altitude [feet],Transponder code | 3c00a1,194.4,80,10000,7700",
                 "MMSI,ICAO,SOG,COG,Altitude (m),Squawk | ,3c00a1,194.4,80,3048,7700"
             })
     void aTableOfAircraftGivesAircraft(String headings, String cells) {
@@ -33,9 +38,26 @@ final class CsvHeadingsTest {
         assertThat(heard.emergencies()).containsExactly(Emergency.SQUAWK_7700);
     }
 
-    @Test
-    void anAircraftsHeightOfUnknownUnitIsLeftOutAndNamed() {
-        Heard heard = Heard.in("time,lat,lon,icao24,altitude\n" + NOON + ",54,7,3c00a1,9000\n");
+    @ParameterizedTest
+    @CsvSource({"MMSI No.,Nav. status code", "Source MMSI,Navigation state", "Numéro MMSI,status_id"})
+    void aShipsCodesAreReadUnderLongerHeadings(String mmsi, String status) {
+        Heard heard = Heard.in("time,lat,lon," + mmsi + "," + status + "\n" + NOON + ",54,7,240000001,14\n");
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000001");
+        assertThat(heard.emergencies()).doesNotContain(Emergency.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Vessel ID, 240000001", "Kennung, 3C00A1", "addr, 0x4b1a01"})
+    void identitiesUnderAnUnknownHeadingAreNotDropped(String heading, String cell) {
+        assertThatThrownBy(() -> Heard.in("time,lat,lon," + heading + "\n" + NOON + ",54,7," + cell + "\n"))
+                .hasMessageContaining("the column " + heading + " seems to hold identities");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"altitude", "GPS altitude", "Pressure altitude"})
+    void anAircraftsHeightOfUnknownUnitIsLeftOutAndNamed(String heading) {
+        Heard heard = Heard.in("time,lat,lon,icao24," + heading + "\n" + NOON + ",54,7,3c00a1,9000\n");
 
         assertThat(heard.rows.altM[0]).isNaN();
         assertThat(heard.assumptions).singleElement().asString().contains("feet or metres");
