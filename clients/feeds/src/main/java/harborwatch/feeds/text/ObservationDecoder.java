@@ -1,5 +1,7 @@
 package harborwatch.feeds.text;
 
+import harborwatch.feeds.decode.Recent;
+import java.util.Map;
 import harborwatch.feeds.decode.Decoding;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Correction;
@@ -8,7 +10,7 @@ import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationReader;
 import java.util.Arrays;
 
-/** Our own observation lines. They keep their sensors and numbers. */
+/** Our own observation lines. They keep their numbers, and their sensors but for a prefix that the user gives. */
 public final class ObservationDecoder extends LineDecoder {
     private static final Skip INVALID = Skip.damaged("not a valid observation");
     private static final Skip CORRECTION = Skip.noPosition("a supervisor's correction, which is not replayed");
@@ -20,6 +22,7 @@ public final class ObservationDecoder extends LineDecoder {
     private static final long YEAR_2286_IN_SECONDS = 10_000_000_000L;
 
     private final ObservationReader reader = new ObservationReader();
+    private final Map<String, String> prefixed = new Recent<>(4096);
 
     public ObservationDecoder(Decoding out) {
         super(out);
@@ -40,7 +43,12 @@ public final class ObservationDecoder extends LineDecoder {
             out.skip(INVALID, () -> "line " + lineNumber() + ": " + e.getMessage());
             return;
         }
-        long time = out.batch().time[out.batch().size() - 1];
+        int row = out.batch().size() - 1;
+        String prefix = out.options().sensor();
+        if (prefix != null && !out.batch().sensor[row].startsWith(prefix)) {
+            out.batch().sensor[row] = prefixed.computeIfAbsent(out.batch().sensor[row], name -> prefix + "-" + name);
+        }
+        long time = out.batch().time[row];
         if (time >= YEAR_2001_IN_SECONDS && time < YEAR_2286_IN_SECONDS) {
             out.assume("time is in milliseconds, which puts reports in 1970; if these are seconds, multiply by 1000");
         }

@@ -1,5 +1,9 @@
 package harborwatch.feeds.text;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import harborwatch.feeds.decode.DecodeOptions;
+import java.util.Map;
 import static harborwatch.feeds.Heard.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,5 +35,16 @@ final class ObservationDecoderTest {
 
     private static String line(long time) {
         return "{\"sensor\":\"a\",\"seq\":1,\"time\":" + time + ",\"lat\":39.1,\"lon\":23.2}\n";
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ais-03, drill-ais-03", "drill-radar, drill-radar"})
+    void eachSensorBeginsWithThePrefix(String stated, String sent) {
+        Heard heard = Heard.in(
+                new DecodeOptions("drill", null, null, null, Map.of()),
+                "{\"sensor\":\"%s\",\"seq\":7,\"time\":%d,\"lat\":39,\"lon\":23}\n".formatted(stated, Heard.NOON));
+
+        assertThat(heard.rows.sensor[0]).isEqualTo(sent);
+        assertThat(heard.rows.seq[0]).isEqualTo(7);
     }
 }
