@@ -1,5 +1,8 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.client.Retries;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
@@ -21,6 +24,10 @@ public record Admin(HarborClient client) implements AutoCloseable {
     private static final Duration POLL_EVERY = Duration.ofMillis(250);
     private static final String NO_CONTROLLER = "no node that answers hears the controller; if this lasts, they are"
             + " cut off or most nodes are down. --url can name other nodes";
+
+    /** What every node that takes a copy says for a while. A copy that cannot catch up adds why. */
+    private static final Pattern TAKING_A_COPY =
+            Pattern.compile("[^:]+: its disk is new: it must (hear [^;]+|catch up to entry \\d+( \\(and \\d+ more\\))?)");
 
     public ClusterStatus status() throws IOException {
         return statusIn(client.get("/v1/cluster"));
@@ -78,7 +85,7 @@ public record Admin(HarborClient client) implements AutoCloseable {
         Set<String> said = new HashSet<>();
         while (true) {
             out.flush();
-            Optional<ClusterStatus> status = currentStatus();
+            Optional<ClusterStatus> status = Retries.patiently(this::currentStatus);
             if (status.filter(isDone).isPresent()) {
                 return status.get();
             }
@@ -102,11 +109,15 @@ public record Admin(HarborClient client) implements AutoCloseable {
 
     static Stream<String> hindrances(ClusterStatus status, int draining) {
         return status.nodes().stream()
-                .filter(node -> node.id() != draining && (!node.up() || node.waiting() != null))
+                .filter(node -> node.id() != draining && (!node.up() || isTrouble(node.waiting())))
                 .map(node -> node.up()
                         ? "node " + node.id() + " is waiting; if this lasts, read why in harbor-watch status"
                         : "node " + node.id()
                                 + " is down; a copy that has nowhere else to go waits until it is back or replaced");
+    }
+
+    private static boolean isTrouble(@Nullable String waiting) {
+        return waiting != null && !TAKING_A_COPY.matcher(waiting).matches();
     }
 
     @Override

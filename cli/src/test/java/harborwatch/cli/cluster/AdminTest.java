@@ -1,5 +1,7 @@
 package harborwatch.cli.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.cluster.ClusterStatus;
@@ -26,6 +28,21 @@ class AdminTest {
                 .satisfiesExactly(
                         said -> assertThat(said).startsWith("node 2 is waiting"),
                         said -> assertThat(said).startsWith("node 3 is down"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "shard 4: its disk is new: it must catch up to entry 618 | 0",
+                "shard 0: its disk is new: it must hear from nodes [1, 3, 4] what it may have missed (and 1 more) | 0",
+                "shard 4: its disk is new: it must catch up to entry 618, which no running replica has; start nodes [3] | 1"
+            })
+    void aNodeThatIsOnlyTakingACopyIsNoHindrance(String waiting, int said) {
+        var controller = new ClusterStatus.Controller(1, true, List.of(), null);
+        var status = new ClusterStatus(1, List.of(node(1, true, waiting)), List.of(), List.of(), controller, 1);
+
+        assertThat(Admin.hindrances(status, 4)).hasSize(said);
     }
 
     private static ClusterStatus.Node node(int id, boolean up, @Nullable String waiting) {
