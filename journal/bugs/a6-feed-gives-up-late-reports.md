@@ -1,9 +1,13 @@
-# A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl`
+# What a feed received in an outage of over 30 s never reached the record
 
-- State: unavoidable
+- State: fixed
 - Kind: feeds
 - Found by: the outside audit
-- Test: `FeedTest.overloadIsRetriedAndEveryOtherRefusalIsLoggedWithItsReport`
+- Test: `FeedTest.namedReportsThatMissedTheirTimeAreStoredAsLateAlsoAfterARestart`
 
-The third promise has the cluster refuse a report that is over 30 s old, so no feed can save one. It retries until then, and keeps the whole report in
-its log of refusals, which is now [durable](refusal-not-durable.md) and [true](unsent-reports-logged-as-unknown.md).
+The third promise has the cluster refuse a report that is over 30 s old, and the feed only logged it. After a minute's outage, 17 of a ship's 38 positions were missing.
+
+A report with an identity now stays in the spool, and is stored as a late position. They go at 2,000 a second, since each request also writes to the controller. None is thinned out.
+One whose earlier attempt went unanswered is sent too, so it may be in the record twice, once with `received`. Behind a load balancer that is every report of an outage, so leaving those out would have mended little.
+
+A nameless plot cannot be a late position, and is still only in the [log of refusals](refusal-not-durable.md). So is a report that was over half an hour old when it came, and all beyond 100,000 waiting batches.

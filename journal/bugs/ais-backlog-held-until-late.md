@@ -6,4 +6,4 @@
 - Test: `LinkClockTest.aFirstBacklogIsHeldOnlyIfNoShipCanTellItsMinute`
 
 It came with [holding a link's first burst](first-ais-backlog-on-narrow-link.md), and was never released. A new connection's ships are known from the last one, and tell the minute at once. Such a burst is no longer held.
-Nor is any other, once its first report may have come in time and is within 5 s of being late.
+Any other is [held to its end](../first-ais-backlog.md), and what is late by then is stored as late positions.

@@ -8,7 +8,6 @@
 At 4,800 baud a backlog of 75 s takes 11 s. Its burst was ended by the 100 ms between two lines, or else after a second. Each piece was put in the latest minute that fitted, since no ship was known that could tell better.
 A stall on a link whose ships were known was dated rightly.
 
-A burst of NMEA now ends with a pause of 300 ms. A link's first one is held for as long as it gains over 2.5 s a second on the present, for up to 30 s. A beacon, text or selective call ends that within a second.
-[A slower one](first-ais-backlog-that-drains-slowly.md) is still misdated.
+A burst of NMEA now ends with a pause of 300 ms. A link's first one is [held to its end](../first-ais-backlog.md).
 
 Cost: the first reports after a silence of 3 s wait 0.3 s instead of 0.1 s.

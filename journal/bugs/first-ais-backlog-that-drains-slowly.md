@@ -1,10 +1,9 @@
-# An untimed AIS backlog at the start of a link can be dated whole minutes late, if it drains slowly or cannot be held to its end
+# An untimed AIS backlog at the start of a link was dated whole minutes late, if it drained slowly
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a reader of the code
-- Test: `BacklogTest.soDoesAFirstOneThatDrainsSlowly`
+- Test: `BacklogTest.soDoesAFirstOneThatDrainsSlowly`, `BacklogTest.aFirstBacklogThatBreaksOffIsRefusedAloudButForItsDistress`
 
-An AIS report states only its second. With no earlier fix of its ship, only the backlog's end tells the minute. Tag blocks with times avoid this.
-
-[Holding the first burst](first-ais-backlog-on-narrow-link.md) was written and run. It goes by the gain in each second, which at twice the usual pace is lost among the ships' own seconds, and it must let out distress, and a report that would be 25 to 30 s old if its minute were the latest.
+At twice the usual pace, 400 of 400 reports were saved with times up to 87 s late. Such a backlog is now [held to its end](../first-ais-backlog.md), and logged if it has none.
+What seconds cannot tell is [a limit](ais-backlog-that-seconds-cannot-tell.md).

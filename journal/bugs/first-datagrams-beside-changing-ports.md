@@ -1,10 +1,11 @@
-# The first three datagrams of a UDP sender's backlog are dated as new, if another sender on its host keeps changing its port
+# The first three datagrams of a UDP sender's backlog were dated as new, if another sender on its host kept changing its port
 
-- State: open
+- State: fixed
 - Kind: feeds
 - Found by: a reader of the code
 - Test: `BacklogTest.andSoDoThoseThree`
 
-Until a port has sent four datagrams, they pass for those of the sender that changes its port, which is live. Reports with a whole time of their own are not affected.
+Until a port had sent four datagrams, they passed for those of the sender that changes its port, which is live.
+On a host with such a sender, a new port's datagrams now wait 400 ms to see whether it is kept to. They keep their times of arrival.
 
-[The fix of the rest](new-udp-senders-backlog-dated-now.md) was written and run, and does not reach them. Holding each datagram from a new port for a moment would, at the cost of delaying all that such a sender sends. That was not tried.
+Cost: all that a sender with changing ports sends is 0.4 to 0.5 s later. Other senders do not wait.

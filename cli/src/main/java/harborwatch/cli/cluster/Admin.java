@@ -1,12 +1,10 @@
 package harborwatch.cli.cluster;
 
-import harborwatch.client.Retries;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import harborwatch.api.cluster.CellLoads;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
 import harborwatch.client.HarborClient;
+import harborwatch.client.Retries;
 import harborwatch.services.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,7 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An admin's calls on a cluster. Closing it closes the client. */
 public record Admin(HarborClient client) implements AutoCloseable {
@@ -26,8 +26,8 @@ public record Admin(HarborClient client) implements AutoCloseable {
             + " cut off or most nodes are down. --url can name other nodes";
 
     /** What every node that takes a copy says for a while. A copy that cannot catch up adds why. */
-    private static final Pattern TAKING_A_COPY =
-            Pattern.compile("[^:]+: its disk is new: it must (hear [^;]+|catch up to entry \\d+( \\(and \\d+ more\\))?)");
+    private static final Pattern TAKING_A_COPY = Pattern.compile(
+            "[^:]+: its disk is new: it must (hear [^;]+|catch up to entry \\d+( \\(and \\d+ more\\))?)");
 
     public ClusterStatus status() throws IOException {
         return statusIn(client.get("/v1/cluster"));

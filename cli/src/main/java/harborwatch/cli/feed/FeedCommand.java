@@ -3,6 +3,7 @@ package harborwatch.cli.feed;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
+import harborwatch.feeds.live.AllowedSenders;
 import harborwatch.feeds.live.Endpoint;
 import harborwatch.feeds.live.Feed;
 import harborwatch.feeds.live.LiveInputs;
@@ -49,6 +50,13 @@ final class FeedCommand implements Callable<Integer> {
             description = "For satellite AIS: store the positions and show them as last known, but move no track.")
     private boolean areLate;
 
+    @Option(
+            names = "--from",
+            paramLabel = "ADDRESS[/BITS]",
+            split = ",",
+            description = "Who may send to the udp and tcp-listen sources. Default: this machine and private networks.")
+    private List<String> senders = new ArrayList<>();
+
     @Mixin
     private FormatOptions options = new FormatOptions();
 
@@ -77,7 +85,7 @@ final class FeedCommand implements Callable<Integer> {
     }
 
     private boolean relay(HarborClient client) throws IOException, InterruptedException {
-        LiveInputs live = options.live();
+        LiveInputs live = options.live(new AllowedSenders(senders));
         List<Feed.Input> inputs = sources.stream()
                 .map(source -> source.equals("-") ? live.stream("stdin", System.in) : live.at(Endpoint.parse(source)))
                 .toList();

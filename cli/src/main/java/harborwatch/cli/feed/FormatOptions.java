@@ -5,6 +5,7 @@ import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.DecodeOptions.DateOrder;
 import harborwatch.feeds.decode.Site;
+import harborwatch.feeds.live.AllowedSenders;
 import harborwatch.feeds.live.LiveInputs;
 import harborwatch.feeds.recording.Recording;
 import harborwatch.feeds.recording.Timeline;
@@ -34,7 +35,8 @@ public final class FormatOptions {
     @Option(
             names = "--sensor",
             paramLabel = "NAME",
-            description = "Begins each sensor's name, in place of ais, radar, adsb and so on.")
+            description = "Begins each sensor's name, in place of ais, radar, adsb and so on. It goes before the names"
+                    + " in observation lines, unless they begin with it.")
     private @Nullable String sensor;
 
     @Option(
@@ -69,8 +71,8 @@ public final class FormatOptions {
         return new Recording(file.toString().equals("-") ? Path.of("/dev/stdin") : file, format, options());
     }
 
-    LiveInputs live() {
-        return new LiveInputs(format, options());
+    LiveInputs live(AllowedSenders senders) {
+        return new LiveInputs(format, options(), senders);
     }
 
     private DecodeOptions options() {

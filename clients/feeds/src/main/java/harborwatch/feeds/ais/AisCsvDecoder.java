@@ -1,6 +1,5 @@
 package harborwatch.feeds.ais;
 
-import java.util.stream.Collectors;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tables of AIS positions with a header row, such as MarineCadastre's and the Danish Maritime Authority's. */
@@ -279,7 +279,10 @@ public final class AisCsvDecoder extends LineDecoder {
                     "the header has no time column; name it BaseDateTime, Timestamp or Time (" + place.get() + ")");
         }
         if (!header.has(Column.MMSI) && !header.has(Column.ICAO)) {
-            String unread = header.unread().stream().limit(MOST_SHOWN).map(AisCsvDecoder::shown).collect(Collectors.joining(", "));
+            String unread = header.unread().stream()
+                    .limit(MOST_SHOWN)
+                    .map(AisCsvDecoder::shown)
+                    .collect(Collectors.joining(", "));
             out.assume("the header has no MMSI column, nor one of ICAO addresses, so the positions have no identities"
                     + (unread.isEmpty() ? "" : "; these columns are not read: " + unread));
         }
@@ -294,8 +297,9 @@ public final class AisCsvDecoder extends LineDecoder {
         noteHeading(header.latitude(), header.heading(Column.LAT));
         noteHeading(header.longitude(), header.heading(Column.LON));
         for (String heading : header.notUnderstood()) {
-            out.assume("the column " + shown(heading)
-                    + " is not understood, and is left out; headings such as MMSI, ICAO, Squawk, Nav status, SOG (kn), Speed (m/s) and COG (deg) are");
+            out.assume(
+                    "the column " + shown(heading)
+                            + " is not understood, and is left out; headings such as MMSI, ICAO, Squawk, Nav status, SOG (kn), Speed (m/s) and COG (deg) are");
         }
         return true;
     }

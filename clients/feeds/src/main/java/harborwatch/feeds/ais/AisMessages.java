@@ -54,7 +54,6 @@ final class AisMessages {
     /** A base station states the time every 10 s, in which a busy channel carries 750 reports. */
     private static final int MAX_UNDATED = 10_000;
 
-    private static final int MAX_BURST = 200_000;
     /** The middle of the minute in which the last waiting report is taken to lie, before the first date. */
     private static final long USUAL_WAIT_MS = 25_000;
 
@@ -68,11 +67,8 @@ final class AisMessages {
     private static final Skip STATIC_DATA = Skip.noPosition("static data (a name or callsign)");
     private static final Skip OTHER_TYPE = Skip.noPosition("another type of AIS message");
 
-    /** A message that waits for the log's first date, or for the end of its burst. */
+    /** A message that waits for the log's first date. */
     private record Undated(AisClock.Fix fix, LongConsumer onDated) {}
-
-    /** One sender's delay, and what its burst has brought so far. */
-    private record Link(Sender sender, LinkClock clock, List<Undated> burst, List<LinkClock.Arrival> arrivals) {}
 
     private final Decoding out;
     private final Supplier<String> place;
@@ -81,7 +77,7 @@ final class AisMessages {
     private final Outlines outlines = new Outlines();
     private final ShipSignals signals;
     private final List<Undated> undated = new ArrayList<>();
-    private final Map<Sender, Link> links = new Recent<>(4096);
+    private final Map<Sender, AisLink> links = new Recent<>(4096);
     /** When each ship's last text or selective call on each link was dated. */
     private final Map<String, Long> lastWordsMs = new Recent<>(10_000);
     /** Of the first call in a log that has no date yet, or -1. */
@@ -203,10 +199,14 @@ final class AisMessages {
         if (receivedMs != NO_TIME && byArrival) {
             if (isText(bits)) {
                 onWord(mmsi(bits), receivedMs, undated(bits, source).onDated);
-            } else if (out.sender().isInBurst()) {
-                hold(undated(bits, source), receivedMs, emergency(bits) != Emergency.NONE);
+                return;
+            }
+            AisLink link = link();
+            if (link.isHolding()) {
+                Undated message = undated(bits, source);
+                link.hold(message.fix, receivedMs, emergency(bits) != Emergency.NONE, place.get(), message.onDated);
             } else {
-                onDated(bits, source, dateLive(fix(bits), receivedMs), place);
+                onDated(bits, source, link.date(fix(bits), receivedMs), place);
             }
         } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);
@@ -226,56 +226,19 @@ final class AisMessages {
             lastWordsMs.put(speaker, saidMs);
             onDated.accept(saidMs);
         };
-        if (out.sender().isInBurst()) {
-            hold(new Undated(unplaced(mmsi), inOrder), arrivalMs, true);
+        if (link().isHolding()) {
+            link().hold(unplaced(mmsi), arrivalMs, true, place.get(), inOrder);
         } else {
-            inOrder.accept(dateLive(unplaced(mmsi), arrivalMs));
+            inOrder.accept(link().date(unplaced(mmsi), arrivalMs));
         }
     }
 
-    private Link link() {
-        return links.computeIfAbsent(
-                out.sender(),
-                sender -> new Link(sender, new LinkClock(this::lastSighting), new ArrayList<>(), new ArrayList<>()));
-    }
-
-    private long dateLive(AisClock.Fix fix, long arrivalMs) {
-        Link link = link();
-        long timeMs = link.clock.date(new LinkClock.Arrival(fix, arrivalMs));
-        link.sender.setDraining(link.clock.isDraining());
-        return timeMs;
-    }
-
-    private void hold(Undated message, long arrivalMs, boolean isUrgent) {
-        Link link = link();
-        if (link.burst.isEmpty()) {
-            link.sender.atEndOfBurst(() -> dateBurst(link));
-            link.sender.prolongBurstWhile(() -> link.clock.isFirstBurstGaining(link.arrivals));
-        }
-        if (isUrgent) {
-            link.sender.prolongBurstWhile(() -> false);
-        }
-        link.burst.add(message);
-        link.arrivals.add(new LinkClock.Arrival(message.fix, arrivalMs));
-        if (link.burst.size() == MAX_BURST) {
-            dateBurst(link);
-        }
+    private AisLink link() {
+        return links.computeIfAbsent(out.sender(), sender -> new AisLink(out, sender, this::lastSighting));
     }
 
     private @Nullable Sighting lastSighting(int mmsi) {
         return out.signals().lastSighting(AisValues.identity(mmsi));
-    }
-
-    private static void dateBurst(Link link) {
-        if (!link.burst.isEmpty()) {
-            long[] times = link.clock.dateBurst(link.arrivals, link.sender.earliestMs());
-            link.sender.setDraining(link.clock.isDraining());
-            for (int i = 0; i < times.length; i++) {
-                link.burst.get(i).onDated.accept(times[i]);
-            }
-            link.burst.clear();
-            link.arrivals.clear();
-        }
     }
 
     private static long follow(AisClock clock, AisClock.Fix fix) {

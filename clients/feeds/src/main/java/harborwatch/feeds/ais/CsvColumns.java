@@ -1,13 +1,13 @@
 package harborwatch.feeds.ais;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ImmutableMap;
 import static harborwatch.feeds.ais.CsvUnit.DEGREES;
 import static harborwatch.feeds.ais.CsvUnit.KNOTS;
 import static harborwatch.feeds.ais.CsvUnit.METRES;
 import static harborwatch.feeds.ais.CsvUnit.NONE;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import harborwatch.feeds.text.Fields;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +42,9 @@ final class CsvColumns {
         DRAUGHT(METRES, "draught draft"),
         DESTINATION(NONE, "destination"),
         HEADING(DEGREES, "heading trueheading hdg"),
-        ALTITUDE(METRES, "altitude alt baroaltitude geoaltitude altbaro altgeom pressurealtitude barometricaltitude geometricaltitude"),
+        ALTITUDE(
+                METRES,
+                "altitude alt baroaltitude geoaltitude altbaro altgeom pressurealtitude barometricaltitude geometricaltitude"),
         STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat status"),
         SHIP_TYPE(NONE, "vesseltype shiptype"),
         LENGTH(METRES, "length loa"),
@@ -66,19 +68,30 @@ final class CsvColumns {
 
     /** Those whose absence changes the picture, so that a heading which is only like theirs is worth a word. */
     private static final ImmutableSet<Column> MISSED = ImmutableSet.of(
-            Column.MMSI, Column.ICAO, Column.SQUAWK, Column.EMERGENCY, Column.STATUS, Column.SPEED, Column.COURSE, Column.HEADING, Column.ALTITUDE);
+            Column.MMSI,
+            Column.ICAO,
+            Column.SQUAWK,
+            Column.EMERGENCY,
+            Column.STATUS,
+            Column.SPEED,
+            Column.COURSE,
+            Column.HEADING,
+            Column.ALTITUDE);
 
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern BRACKETS = Pattern.compile("[(\\[].*");
     private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]");
-    private static final Pattern OWNER = Pattern.compile("^(ais|adsb|vessel|ship|aircraft|target|gps|gnss|position|properties|reported)");
+    private static final Pattern OWNER =
+            Pattern.compile("^(ais|adsb|vessel|ship|aircraft|target|gps|gnss|position|properties|reported)");
     private static final Pattern TIME_UNIT =
             Pattern.compile("(iso|iso8601|unix|epoch)?(s|sec|seconds|ms|millis|us|ns)?(utc|gmt|z|local)?");
 
     /** Words that say whose a code is, or that it is one, as in "Aircraft Mode S address (hex)". They change no meaning. */
-    private static final String WHOSE = "(ais|adsb|vessel|ships?|aircraft|target|source|src|sender|transponder|24bit|n|no|nume?ro)*";
+    private static final String WHOSE =
+            "(ais|adsb|vessel|ships?|aircraft|target|source|src|sender|transponder|24bit|n|no|nume?ro)*";
 
-    private static final String CODE = "(code|id|ident|identifier|identity|no|nr|num|number|nummer|addr|address|hex|24|bit)*";
+    private static final String CODE =
+            "(code|id|ident|identifier|identity|no|nr|num|number|nummer|addr|address|hex|24|bit)*";
     private static final ImmutableMap<Column, String> CODES = ImmutableMap.of(
             Column.MMSI, "mmsi|maritimemobileservice",
             Column.ICAO, "icao|modes|hex|(aircraft|transponder|adsb|24bit)addr(ess)?",
@@ -86,8 +99,8 @@ final class CsvColumns {
             Column.EMERGENCY, "emergency(status|state|type)?",
             Column.STATUS, "(status|nav(igation|igational)?(status|state?))(text|name|description)?");
 
-    private static final Pattern LIKE_AN_IDENTITY = Pattern.compile(
-            "(?i)(mmsi:|icao:).+|[2-79]\\d{8}(\\.0)?|(0x|~)?(?=.*[a-f])(?=.*\\d)\\p{XDigit}{6}");
+    private static final Pattern LIKE_AN_IDENTITY =
+            Pattern.compile("(?i)(mmsi:|icao:).+|[2-79]\\d{8}(\\.0)?|(0x|~)?(?=.*[a-f])(?=.*\\d)\\p{XDigit}{6}");
 
     private final int[] fieldOf = new int[Column.values().length];
     private final double[] factorOf = new double[Column.values().length];
@@ -267,7 +280,9 @@ final class CsvColumns {
                 ? -1
                 : IntStream.range(0, headings.size())
                         .filter(field -> isFree(field)
-                                && LIKE_AN_IDENTITY.matcher(row.text(field).strip()).matches())
+                                && LIKE_AN_IDENTITY
+                                        .matcher(row.text(field).strip())
+                                        .matches())
                         .findFirst()
                         .orElse(-1);
     }

@@ -30,8 +30,6 @@ final class LinkClock {
     /** A link that gains nothing in this time is not catching up. */
     private static final long PROGRESS_EVERY_MS = 10_000;
 
-    private static final long LONGEST_FIRST_BURST_MS = 30_000;
-    private static final long LATE_AFTER_MS = 30_000;
     private static final int MANY = 8;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
@@ -46,7 +44,6 @@ final class LinkClock {
     /** Above zero only while a backlog comes in. */
     private long delayMs;
 
-    private long firstGainMs;
     private long checkedAtMs;
     private long checkedDelayMs;
 
@@ -75,27 +72,17 @@ final class LinkClock {
         return remember(arrival, timeMs);
     }
 
-    /**
-     * Whether a link's first burst has gained on the present since the last call, with no ship in it that can tell in
-     * which minute it lies. Then only its end can.
-     */
-    boolean isFirstBurstGaining(List<Arrival> burst) {
-        long tookMs = burst.size() < MANY ? 0 : burst.getLast().atMs - burst.getFirst().atMs;
-        if (!lastFixes.isEmpty() || tookMs <= 0 || tookMs > LONGEST_FIRST_BURST_MS) {
-            return false;
-        }
-        if (burst.stream().anyMatch(each -> sailedTime(heardElsewhere(each.fix.ship()), each.fix) != 0)) {
-            return false;
-        }
-        long[] times = followSeconds(burst, burst.getLast().atMs);
-        long cameAtAgeMs = burst.getFirst().atMs - times[0];
-        if (cameAtAgeMs <= LATE_AFTER_MS && cameAtAgeMs + tookMs >= LATE_AFTER_MS - SPREAD_MS) {
-            // It may have come in time, and a longer wait would have the cluster refuse it.
-            return false;
-        }
-        long beforeMs = firstGainMs;
-        firstGainMs = middle(times, times.length - 3) - middle(times, 0) - tookMs;
-        return firstGainMs - beforeMs > SPREAD_MS / 2;
+    /** Whether no ship can tell in which minute a burst lies, as in a link's first. Then only its end can. */
+    boolean lacksMinute(List<Arrival> burst) {
+        return lastFixes.isEmpty()
+                && burst.stream().allMatch(each -> sailedTime(heardElsewhere(each.fix.ship()), each.fix) == 0);
+    }
+
+    /** For reports that {@linkplain #lacksMinute lack their minute}. */
+    FirstBacklog.Verdict judgeFirst(List<Arrival> burst, long silentMs) {
+        List<Arrival> timed = burst.stream().filter(each -> isTrusted(each.fix)).toList();
+        long[] times = timed.isEmpty() ? new long[0] : followSeconds(timed, timed.getLast().atMs);
+        return new FirstBacklog(timed.stream().mapToLong(Arrival::atMs).toArray(), times).judge(silentMs);
     }
 
     /** Dates reports that came together, after a silence that began at {@code sinceMs}. */
@@ -170,7 +157,7 @@ final class LinkClock {
     }
 
     /** Follows the seconds on a clock of their own, and moves them by whole minutes to end as late as they can. */
-    private long[] followSeconds(List<Arrival> burst, long nowMs) {
+    long[] followSeconds(List<Arrival> burst, long nowMs) {
         long[] times = new long[burst.size()];
         Fix first = burst.stream()
                 .map(Arrival::fix)

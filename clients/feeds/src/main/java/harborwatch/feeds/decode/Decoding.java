@@ -53,7 +53,10 @@ public final class Decoding {
 
     /** Holds messages beyond a burst, for as long as they keep coming. */
     public interface Holder {
-        /** True if it holds nothing any more, as it must if the whole input rests. */
+        /** How long the whole input is silent for each rest. */
+        int REST_MS = 300;
+
+        /** True if it holds nothing any more, as it must after a few seconds of rests. */
         boolean release(boolean inputRests);
     }
 

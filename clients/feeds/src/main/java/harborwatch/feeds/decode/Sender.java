@@ -4,14 +4,12 @@ import static harborwatch.feeds.decode.Decoding.NO_TIME;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** One of those who send to a live input. Each may be held up by itself, and so has bursts of its own. */
 public final class Sender {
     private final List<Runnable> atEndOfBurst = new ArrayList<>();
     private long burstSinceMs = NO_TIME;
     private boolean isDraining;
-    private BooleanSupplier isCatchingUp = () -> false;
 
     /** What it sends from now on comes after a silence, and may have been held up since that began. */
     public void beginBurst(long silentSinceMs) {
@@ -41,17 +39,7 @@ public final class Sender {
         atEndOfBurst.add(release);
     }
 
-    /** For a decoder that can tell that a long burst has yet to reach the present. It is asked about once a second. */
-    public void prolongBurstWhile(BooleanSupplier condition) {
-        isCatchingUp = condition;
-    }
-
-    public boolean prolongsBurst() {
-        return isCatchingUp.getAsBoolean();
-    }
-
     public void endBurst() {
-        isCatchingUp = () -> false;
         atEndOfBurst.forEach(Runnable::run);
         atEndOfBurst.clear();
         burstSinceMs = NO_TIME;

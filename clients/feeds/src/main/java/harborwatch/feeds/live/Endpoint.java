@@ -3,6 +3,7 @@ package harborwatch.feeds.live;
 import harborwatch.model.FormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -10,6 +11,7 @@ import java.net.SocketException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import jdk.net.ExtendedSocketOptions;
@@ -61,8 +63,14 @@ public record Endpoint(String scheme, String host, int port) {
      * connection ends only that one. Only a virtual thread can be interrupted while it waits on a socket.
      */
     public void forEachConnection(Conversation conversation) throws IOException, InterruptedException {
+        forEachConnection(_ -> true, conversation);
+    }
+
+    /** The same, but it hangs up on those who call and are not allowed, before they count toward its limit. */
+    void forEachConnection(Predicate<InetAddress> isAllowed, Conversation conversation)
+            throws IOException, InterruptedException {
         if (isListening()) {
-            listen(conversation, MAX_CONNECTIONS);
+            listen(isAllowed, conversation, MAX_CONNECTIONS);
         } else {
             connect(conversation);
         }
@@ -90,7 +98,7 @@ public record Endpoint(String scheme, String host, int port) {
         }
     }
 
-    void listen(Conversation conversation, int maxConnections) throws IOException {
+    void listen(Predicate<InetAddress> isAllowed, Conversation conversation, int maxConnections) throws IOException {
         var room = new Semaphore(maxConnections);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try (var server = new ServerSocket()) {
@@ -98,6 +106,10 @@ public record Endpoint(String scheme, String host, int port) {
             log.info("listening at={}", this);
             while (true) {
                 Socket socket = server.accept();
+                if (!isAllowed.test(socket.getInetAddress())) {
+                    socket.close();
+                    continue;
+                }
                 if (!room.tryAcquire()) {
                     log.warn(
                             "connection-refused peer={} detail=\"{} has its {} connections already; use a second port\"",

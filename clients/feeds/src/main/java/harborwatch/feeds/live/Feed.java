@@ -75,6 +75,7 @@ public final class Feed implements AutoCloseable {
     private final Forwarder forwarder;
     private final NameForwarder names;
     private final LateForwarder late;
+    private final Backfill backfill;
     private final CallForwarder callForwarder;
     private final Resumption resumption;
     private final Shared shared = new Shared();
@@ -110,11 +111,13 @@ public final class Feed implements AutoCloseable {
 
         callForwarder = new CallForwarder(client, spool, refusals, machine, clusterTime);
         late = new LateForwarder(client, clock, callForwarder);
+        backfill = new Backfill(spool, late::store, refusals);
         var start = new Progress(source, resumption.reports, nextSeq);
         forwarder = new Forwarder(
                 spool,
                 start,
                 rows -> isLate ? late.send(rows) : sender.send(rows).thenApply(Forwarder.Answer::byRow),
+                backfill,
                 refusals,
                 callForwarder,
                 machine,
@@ -148,6 +151,7 @@ public final class Feed implements AutoCloseable {
             threads.add(repeat(TIME_INTERVAL_MS, this::followTime));
             threads.add(repeat(SPOOL_INTERVAL_MS, this::writeOut));
             threads.add(repeat(SPOOL_INTERVAL_MS, forwarder::sendParked));
+            threads.add(repeat(Backfill.INTERVAL_MS, backfill::sendSome));
             late.lanes().forEach(lane -> threads.add(repeat(SPOOL_INTERVAL_MS, lane::flush)));
             threads.add(repeat(AID_INTERVAL_MS, late::flushAids));
             threads.add(repeat(NAME_INTERVAL_MS, names::flush));
@@ -193,7 +197,7 @@ public final class Feed implements AutoCloseable {
     }
 
     public long saved() {
-        return forwarder.saved();
+        return forwarder.saved() + backfill.stored();
     }
 
     public long refused() {
@@ -334,6 +338,9 @@ public final class Feed implements AutoCloseable {
             status.append(" undecodable=")
                     .append(skips.total(Skip.Cause.DAMAGED) + skips.total(Skip.Cause.NEEDS_OPTION));
             status.append(" without_position=").append(skips.total(Skip.Cause.NO_POSITION));
+        }
+        if (backfill.stored() > 0) {
+            status.append(" saved_as_late=").append(backfill.stored());
         }
         inputs.forEach(input -> status.append(input.status()));
         log.info("feed saved={} waiting={} refused={}{}", saved(), forwarder.unanswered(), refused(), status);

@@ -4,10 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import harborwatch.client.Receipt;
 import harborwatch.feeds.decode.Recent;
+import harborwatch.feeds.decode.Units;
 import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.feeds.live.Spool.Progress;
+import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -22,6 +26,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,11 @@ final class Forwarder {
     /** The cluster forgets a saved id a minute after its time. The rest allows for a difference in clocks. */
     private static final long SURELY_REMEMBERED_MS = Verdict.REPEAT_WINDOW_MS - 5_000;
 
+    /** A report that is older as it comes is from a wrong clock or an old recording, and is only logged. */
+    private static final long LONGEST_BACKLOG_MS = Units.HOUR / 2;
+    /** By this much the cluster may find a report late before this feed does. */
+    private static final long CLOCKS_DIFFER_MS = 5_000;
+
     /** What became of a row, as in a {@link Receipt}. */
     record Answer(@Nullable Verdict verdict, String detail) {
         static IntFunction<Answer> byRow(Receipt receipt) {
@@ -46,7 +56,12 @@ final class Forwarder {
         }
     }
 
-    private record Pending(@Nullable Batch spooled, int rows, long elapsedMs) {}
+    /** {@code overdue} are its rows that are to be stored as late positions. */
+    private record Pending(@Nullable Batch spooled, int rows, long elapsedMs, BitSet overdue) {
+        Pending(@Nullable Batch spooled, int rows, long elapsedMs) {
+            this(spooled, rows, elapsedMs, new BitSet(0));
+        }
+    }
 
     /** A batch that waits in the spool alone, until there is room for it in memory. */
     private record Parked(long number, long elapsedMs, boolean inDoubt) {}
@@ -54,6 +69,7 @@ final class Forwarder {
     private final Spool spool;
     private final RandomGenerator random;
     private final Function<Observations, CompletableFuture<IntFunction<Answer>>> sender;
+    private final Backfill backfill;
     private final RefusalLog refusals;
     private final CallForwarder calls;
     private final ClusterTime time;
@@ -68,6 +84,7 @@ final class Forwarder {
 
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private final AtomicLong rowsInMemory = new AtomicLong();
+    private volatile boolean isLate;
     private volatile long mostInMemory = Long.MAX_VALUE;
     private Observations unspooled = new Observations();
     private BitSet unnumbered = new BitSet();
@@ -79,6 +96,7 @@ final class Forwarder {
             Spool spool,
             Progress start,
             Function<Observations, CompletableFuture<IntFunction<Answer>>> sender,
+            Backfill backfill,
             RefusalLog refusals,
             CallForwarder calls,
             InstantSource machine,
@@ -88,6 +106,7 @@ final class Forwarder {
         this.spool = spool;
         this.progress = start;
         this.sender = sender;
+        this.backfill = backfill;
         this.refusals = refusals;
         this.calls = calls;
         this.time = time;
@@ -98,6 +117,7 @@ final class Forwarder {
 
     /** For a sender that never gives up, and takes late positions. Further rows wait in the spool. */
     void holdAtMost(int rows) {
+        isLate = true;
         mostInMemory = rows;
     }
 
@@ -107,7 +127,14 @@ final class Forwarder {
             synchronized (this) {
                 unanswered += batch.rows().size();
             }
-            sendOrPark(new Pending(batch, batch.rows().size(), time.elapsedMs() - left.ageMs()), batch.rows(), true);
+            var pending = new Pending(batch, batch.rows().size(), time.elapsedMs() - left.ageMs());
+            if (isLate || left.ageMs() <= Verdict.REPEAT_WINDOW_MS) {
+                sendOrPark(pending, batch.rows(), true);
+            } else {
+                // The cluster could only refuse these, and a long outage's would keep new reports waiting.
+                rowsInMemory.addAndGet(pending.rows);
+                onReceipt(pending, batch.rows(), row -> row, _ -> new Answer(Verdict.LATE, ""), true);
+            }
         }
     }
 
@@ -120,7 +147,7 @@ final class Forwarder {
             }
             Batch batch = spool.read(next.number);
             rowsInMemory.addAndGet(batch.rows().size());
-            send(new Pending(batch, batch.rows().size(), next.elapsedMs), batch.rows(), next.inDoubt);
+            send(new Pending(batch, batch.rows().size(), next.elapsedMs), batch.rows(), row -> row, next.inDoubt);
         }
     }
 
@@ -131,7 +158,7 @@ final class Forwarder {
     private void sendOrPark(Pending batch, Observations rows, boolean inDoubt) {
         if (hasRoom()) {
             rowsInMemory.addAndGet(batch.rows);
-            send(batch, rows, inDoubt);
+            send(batch, rows, row -> row, inDoubt);
             return;
         }
         calls.submitLate(rows);
@@ -221,18 +248,20 @@ final class Forwarder {
         progress = new Progress(progress.source(), progress.reports(), nextSeq);
     }
 
-    /** {@code inDoubt} if an earlier run may have sent the rows. */
-    private void send(Pending batch, Observations rows, boolean inDoubt) {
+    /** {@code inDoubt} if an earlier run may have sent the rows. {@code places} gives each one's row in the batch. */
+    private void send(Pending batch, Observations rows, IntUnaryOperator places, boolean inDoubt) {
         var _ = sender.apply(rows)
-                .thenAccept(receipt -> onReceipt(batch, rows, receipt, inDoubt))
+                .thenAccept(receipt -> onReceipt(batch, rows, places, receipt, inDoubt))
                 .exceptionally(failure -> {
                     onFailure.accept(failure.getCause());
                     return null;
                 });
     }
 
-    private void onReceipt(Pending batch, Observations rows, IntFunction<Answer> answers, boolean inDoubt) {
+    private void onReceipt(
+            Pending batch, Observations rows, IntUnaryOperator places, IntFunction<Answer> answers, boolean inDoubt) {
         var again = new Observations();
+        var againPlaces = new IntArrayList();
         long now = clock.millis();
         for (int row = 0; row < rows.size(); row++) {
             Answer answer = answers.apply(row);
@@ -243,6 +272,10 @@ final class Forwarder {
             } else if (verdict == Verdict.OVERLOAD
                     && Math.abs(time.isKnown() ? ageMs : time.elapsedMs() - batch.elapsedMs) < Verdict.LATE_AFTER_MS) {
                 again.add(rows, row);
+                againPlaces.add(places.applyAsInt(row));
+            } else if ((verdict == null || verdict == Verdict.LATE || verdict == Verdict.OVERLOAD)
+                    && canBeStoredLate(batch, rows, row, ageMs)) {
+                batch.overdue.set(places.applyAsInt(row));
             } else if (verdict == null) {
                 refusals.addObservation("unknown", answer.detail, rows, row);
             } else if (inDoubt && (verdict.ignoresRepeats() || ageMs > SURELY_REMEMBERED_MS)) {
@@ -261,28 +294,45 @@ final class Forwarder {
         }
         if (again.size() > 0) {
             CompletableFuture.delayedExecutor(OVERLOAD_RETRY_MS, MILLISECONDS)
-                    .execute(() -> send(batch, again, inDoubt));
+                    .execute(() -> send(batch, again, againPlaces::getInt, inDoubt));
+            return;
+        }
+        rowsInMemory.addAndGet(-batch.rows);
+        if (batch.spooled == null || batch.overdue.isEmpty()) {
+            settle(batch.spooled, batch.rows);
         } else {
-            settle(batch);
+            backfill.add(
+                    batch.spooled.number(),
+                    batch.overdue,
+                    done -> settle(done, done.rows().size()));
         }
     }
 
-    private void settle(Pending batch) {
-        rowsInMemory.addAndGet(-batch.rows);
+    private boolean canBeStoredLate(Pending batch, Observations rows, int row, long ageMs) {
+        return !isLate
+                && batch.spooled != null
+                && rows.identity[row] != Identity.NONE
+                && !UntrackedReport.is(rows, row)
+                && ageMs > Verdict.LATE_AFTER_MS - CLOCKS_DIFFER_MS
+                && ageMs - (time.elapsedMs() - batch.elapsedMs) < LONGEST_BACKLOG_MS
+                && backfill.hasRoom();
+    }
+
+    private void settle(@Nullable Batch spooled, int count) {
         refusals.flush();
-        if (batch.spooled != null) {
-            Observations rows = batch.spooled.rows();
+        if (spooled != null) {
+            Observations rows = spooled.rows();
             if (IntStream.range(0, rows.size()).allMatch(row -> CallForwarder.signalIn(rows, row) == null)) {
-                spool.settle(batch.spooled);
+                spool.settle(spooled);
             } else {
                 synchronized (answered) {
-                    answered.add(batch.spooled);
+                    answered.add(spooled);
                 }
             }
         }
         saveCalls();
         synchronized (this) {
-            unanswered -= batch.rows;
+            unanswered -= count;
         }
     }
 

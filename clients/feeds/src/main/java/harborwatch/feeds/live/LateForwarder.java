@@ -104,11 +104,15 @@ final class LateForwarder {
 
     /** Distress goes ahead as a call, which waits for no other position and no other shard. */
     CompletableFuture<IntFunction<Answer>> send(Observations rows) {
+        calls.submitLate(rows);
+        return store(rows);
+    }
+
+    CompletableFuture<IntFunction<Answer>> store(Observations rows) {
         var batch = new Batch(rows);
         if (rows.size() == 0) {
             batch.result.complete(List.<Answer>of()::get);
         }
-        calls.submitLate(rows);
         for (int row = 0; row < rows.size(); row++) {
             (CallForwarder.signalIn(rows, row) == null ? positions : signals).waiting.add(new Row(batch, row));
         }

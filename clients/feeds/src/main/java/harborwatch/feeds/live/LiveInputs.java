@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,18 +19,22 @@ import org.slf4j.LoggerFactory;
  *
  * @param format null to tell it from each connection or datagram
  */
-public record LiveInputs(@Nullable Format format, DecodeOptions options) {
+public record LiveInputs(@Nullable Format format, DecodeOptions options, AllowedSenders senders) {
     private static final Logger log = LoggerFactory.getLogger(LiveInputs.class);
     /** A receiver that hangs may serve a new connection. A sender that connected to us is left alone, however quiet. */
     private static final int SILENCE_TIMEOUT_MS = 300_000;
 
     private static final int UDP_BUFFER_BYTES = 8 << 20;
 
+    public LiveInputs(@Nullable Format format, DecodeOptions options) {
+        this(format, options, new AllowedSenders(List.of()));
+    }
+
     public Input at(Endpoint endpoint) {
         if (endpoint.isUdp()) {
             return feed -> receiveDatagrams(feed, endpoint);
         }
-        return feed -> endpoint.forEachConnection((socket, peer) -> {
+        return feed -> endpoint.forEachConnection(senders::admits, (socket, peer) -> {
             socket.setSoTimeout(endpoint.isListening() ? 0 : SILENCE_TIMEOUT_MS);
             new Receiver(feed, endpoint.toString(), peer, format, options)
                     .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
@@ -52,7 +57,8 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options) {
                 socket.joinGroup(address, null);
             }
             log.info("listening at={}", endpoint);
-            new Receiver(feed, endpoint.toString(), endpoint.toString(), format, options).readDatagrams(socket);
+            new Receiver(feed, endpoint.toString(), endpoint.toString(), format, options)
+                    .readDatagrams(socket, senders::admits);
         } catch (SocketException e) {
             throw new IOException("cannot listen at " + endpoint + ": " + e.getMessage(), e);
         }

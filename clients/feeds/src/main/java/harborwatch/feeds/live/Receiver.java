@@ -18,16 +18,22 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +51,12 @@ final class Receiver implements Sink {
     private static final int PAUSE_MS = 100;
 
     /** Long enough for a lost packet to be sent again, and for a line to pass at 4,800 baud. */
-    private static final int REST_MS = 300;
+    private static final int REST_MS = Decoding.Holder.REST_MS;
 
+    /** Three more lines pass in this time at 4,800 baud. */
+    private static final int IN_DOUBT_MS = 400;
+
+    private static final int MOST_IN_DOUBT = 256;
     private static final int POLL_MS = 5;
     private static final long LONGEST_BURST_MS = 1_000;
     /** How much a sender is taken to have kept from before it connected. */
@@ -64,6 +74,9 @@ final class Receiver implements Sink {
     private @Nullable Format format;
     /** That of the bytes now being read. */
     private Flow arriving;
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Datagram(InetSocketAddress from, byte[] bytes, long atMs) {}
 
     private record Source(Flow carrier, String name) {}
 
@@ -92,7 +105,7 @@ final class Receiver implements Sink {
                     onPause();
                 }
                 int read = super.read(into, offset, length);
-                onArrival(arriving);
+                onArrival(arriving, feed.clock().millis());
                 return read;
             }
         };
@@ -109,37 +122,13 @@ final class Receiver implements Sink {
     }
 
     /** Reads until the socket is closed. */
-    void readDatagrams(DatagramSocket socket) throws IOException {
+    void readDatagrams(DatagramSocket socket, Predicate<InetAddress> isAllowed) throws IOException {
+        var port = new Port();
         try {
-            receive(socket);
+            port.receive(socket, isAllowed);
         } finally {
+            port.decodeDoubtful(_ -> true);
             releaseAll();
-        }
-    }
-
-    private void receive(DatagramSocket socket) throws IOException {
-        var datagrams = new Datagrams(decoding, named, this::onFormat);
-        var packet = new DatagramPacket(new byte[MAX_DATAGRAM_BYTES], MAX_DATAGRAM_BYTES);
-        var senders = new UdpSenders<>(Flow::new, Flow::expectBacklog);
-        while (true) {
-            packet.setLength(MAX_DATAGRAM_BYTES);
-            socket.setSoTimeout(patienceMs());
-            try {
-                socket.receive(packet);
-            } catch (SocketTimeoutException e) {
-                onPause();
-                continue;
-            }
-            onArrival(senders.ofDatagramFrom((InetSocketAddress) packet.getSocketAddress()));
-            long flow = (long) packet.getAddress().hashCode() << 16 | packet.getPort();
-            datagrams.decode(
-                    flow,
-                    () -> (InetSocketAddress) packet.getSocketAddress(),
-                    packet.getData(),
-                    0,
-                    packet.getLength(),
-                    () -> "from " + packet.getSocketAddress());
-            passOn();
         }
     }
 
@@ -205,8 +194,8 @@ final class Receiver implements Sink {
         format = next;
     }
 
-    private void onArrival(Flow flow) {
-        decoding.setArrival(feed.clock().millis());
+    private void onArrival(Flow flow, long atMs) {
+        decoding.setArrival(atMs);
         arriving = flow;
         flow.onArrival();
     }
@@ -253,6 +242,80 @@ final class Receiver implements Sink {
         format = reading;
     }
 
+    /** What comes to one UDP socket. */
+    private final class Port {
+        private final Datagrams datagrams = new Datagrams(decoding, named, Receiver.this::onFormat);
+        private final UdpSenders<Flow> senders = new UdpSenders<>(Flow::new, Flow::expectBacklog);
+        /** They wait a moment to see whether their port is kept to, as it is by a new sender with a backlog. */
+        private final Deque<Datagram> doubtful = new ArrayDeque<>();
+
+        void receive(DatagramSocket socket, Predicate<InetAddress> isAllowed) throws IOException {
+            var packet = new DatagramPacket(new byte[MAX_DATAGRAM_BYTES], MAX_DATAGRAM_BYTES);
+            while (true) {
+                packet.setLength(MAX_DATAGRAM_BYTES);
+                socket.setSoTimeout(doubtful.isEmpty() ? patienceMs() : PAUSE_MS);
+                try {
+                    socket.receive(packet);
+                    if (isAllowed.test(packet.getAddress())) {
+                        onDatagram(packet);
+                    }
+                } catch (SocketTimeoutException e) {
+                    if (doubtful.isEmpty()) {
+                        onPause();
+                        continue;
+                    }
+                }
+                decoding.setArrival(feed.clock().millis());
+                if (!doubtful.isEmpty()) {
+                    decodeOverdue(decoding.arrivalMs());
+                }
+                passOn();
+            }
+        }
+
+        private void onDatagram(DatagramPacket packet) {
+            var from = (InetSocketAddress) packet.getSocketAddress();
+            long nowMs = feed.clock().millis();
+            Flow flow = senders.ofDatagramFrom(from);
+            if (senders.isInDoubt(from)) {
+                doubtful.add(new Datagram(from, Arrays.copyOf(packet.getData(), packet.getLength()), nowMs));
+                return;
+            }
+            if (!doubtful.isEmpty()) {
+                decodeDoubtful(each -> each.from.equals(from));
+            }
+            decode(flow, from, packet.getData(), packet.getLength(), nowMs);
+        }
+
+        private void decodeOverdue(long nowMs) {
+            while (!doubtful.isEmpty()
+                    && (doubtful.size() > MOST_IN_DOUBT || Math.abs(nowMs - doubtful.element().atMs) >= IN_DOUBT_MS)) {
+                decode(doubtful.remove());
+            }
+            decoding.setArrival(nowMs);
+        }
+
+        void decodeDoubtful(Predicate<Datagram> which) {
+            doubtful.stream().filter(which).forEach(this::decode);
+            doubtful.removeIf(which);
+        }
+
+        private void decode(Datagram held) {
+            decode(senders.of(held.from), held.from, held.bytes, held.bytes.length, held.atMs);
+        }
+
+        private void decode(Flow flow, InetSocketAddress from, byte[] bytes, int length, long atMs) {
+            onArrival(flow, atMs);
+            long id = (long) from.getAddress().hashCode() << 16 | from.getPort();
+            try {
+                datagrams.decode(id, () -> from, bytes, 0, length, () -> "from " + from);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            decoding.flush();
+        }
+    }
+
     /** What comes from one sender. */
     private final class Flow {
         final Sender sender = new Sender();
@@ -281,10 +344,6 @@ final class Receiver implements Sink {
             if (Math.abs(decoding.arrivalMs() - lastArrivalMs) >= REST_MS) {
                 endBurst(true);
             } else if (Math.abs(lastArrivalMs - burstFromMs) >= LONGEST_BURST_MS) {
-                if (sender.prolongsBurst()) {
-                    burstFromMs = lastArrivalMs;
-                    return;
-                }
                 long sinceMs = sender.earliestMs();
                 endBurst(false);
                 if (foundBacklog) {

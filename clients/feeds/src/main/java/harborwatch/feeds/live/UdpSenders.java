@@ -31,12 +31,29 @@ final class UdpSenders<T> {
         this.onNewcomer = onNewcomer;
     }
 
+    /** Whether it is too soon to say if that port is one more of a sender that changes them, or a new sender's. */
+    boolean isInDoubt(InetSocketAddress address) {
+        Host host = byHost.get(address.getAddress());
+        return host != null && host.ports >= CHANGING_FROM_PORTS && !byPort.containsKey(address);
+    }
+
+    /** For a datagram that has been counted. */
+    T of(InetSocketAddress address) {
+        T sender = byPort.get(address);
+        return sender != null ? sender : hostOf(address).sender;
+    }
+
+    private Host hostOf(InetSocketAddress address) {
+        return byHost.computeIfAbsent(address.getAddress(), _ -> new Host());
+    }
+
+    /** Counts it. */
     T ofDatagramFrom(InetSocketAddress address) {
         T sender = byPort.get(address);
         if (sender != null) {
             return sender;
         }
-        Host host = byHost.computeIfAbsent(address.getAddress(), _ -> new Host());
+        Host host = hostOf(address);
         int datagrams = datagramsOfNewPorts.merge(address, 1, Integer::sum);
         if (datagrams == 1 && ++host.ports < CHANGING_FROM_PORTS) {
             onNewcomer.accept(host.sender);

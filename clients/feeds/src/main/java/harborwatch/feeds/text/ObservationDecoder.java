@@ -1,14 +1,14 @@
 package harborwatch.feeds.text;
 
-import harborwatch.feeds.decode.Recent;
-import java.util.Map;
 import harborwatch.feeds.decode.Decoding;
+import harborwatch.feeds.decode.Recent;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.model.Correction;
 import harborwatch.model.FormatException;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationReader;
 import java.util.Arrays;
+import java.util.Map;
 
 /** Our own observation lines. They keep their numbers, and their sensors but for a prefix that the user gives. */
 public final class ObservationDecoder extends LineDecoder {

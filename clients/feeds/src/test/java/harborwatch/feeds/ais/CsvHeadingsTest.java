@@ -1,8 +1,8 @@
 package harborwatch.feeds.ais;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static harborwatch.feeds.Heard.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.feeds.Heard;

@@ -15,7 +15,6 @@ import harborwatch.feeds.decode.Site;
 import harborwatch.feeds.decode.Units;
 import harborwatch.model.Degrees;
 import harborwatch.model.Verdict;
-import harborwatch.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -323,7 +322,6 @@ final class BacklogTest {
     }
 
     @Test
-    @KnownBug("first-datagrams-beside-changing-ports")
     void andSoDoThoseThree() throws Exception {
         beginBesideOneThatChangesItsPorts(0);
 
@@ -354,10 +352,35 @@ final class BacklogTest {
         assertTrueTimes(150);
     }
 
+    @ParameterizedTest(name = "{0} ships, {1} s behind, drained at {2}")
+    @CsvSource({"20, 100, 2", "20, 85, 2", "20, 45, 1.5", "6, 130, 3", "40, 70, 5", "2, 40, 2", "20, 15, 2"})
+    void soDoesAFirstOneThatDrainsSlowly(int ships, int behindS, double rate) throws Exception {
+        int sent = addReports(ships, 2, 240, at -> Math.max(at, behindS * 1000L + (long) (at / rate)));
+        runAsDatagrams();
+
+        assertTrueTimes(sent);
+    }
+
     @Test
-    @KnownBug("first-ais-backlog-that-drains-slowly")
-    void soDoesAFirstOneThatDrainsSlowly() throws Exception {
-        assertTrueTimes(sail(20, 2, 240, at -> Math.max(at, 100_000 + at / 2)));
+    void soDoesOneOfWholeMinutesOnABusyLink() throws Exception {
+        int sent = addReports(20, 2, 140, at -> Math.max(at, 60_000 + at / 4));
+        runAsDatagrams();
+
+        assertTrueTimes(sent);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"85, 2", "130, 1.5", "200, 4"})
+    void aFirstBacklogThatBreaksOffIsRefusedAloudButForItsDistress(int behindS, double rate) throws Exception {
+        int sent = addReports(20, 2, 40, at -> behindS * 1000L + (long) (at / rate));
+        link.add(behindS * 1000L + 4_000, text("MAYDAY"));
+        runAsDatagrams();
+
+        assertThat(node.latitudesInDistress).isNotEmpty();
+        assertThat(node.timeByLatitude.keySet()).allMatch(latE7 -> latE7 < Degrees.toE7(2));
+        assertThat(Files.readAllLines(spool.resolve("refused.jsonl")))
+                .hasSize(sent - sent / 20)
+                .allMatch(line -> line.contains("backlog broke off"));
     }
 
     @ParameterizedTest
@@ -477,8 +500,14 @@ final class BacklogTest {
                 lat(craft, atMs));
     }
 
-    /** {@code arrival} gives when a report comes, or -1 if it never does. Returns how many come. */
     private int sail(int ships, int everyS, int seconds, LongUnaryOperator arrival) throws Exception {
+        int sent = addReports(ships, everyS, seconds, arrival);
+        run();
+        return sent;
+    }
+
+    /** {@code arrival} gives when a report comes, or -1 if it never does. Returns how many come. */
+    private int addReports(int ships, int everyS, int seconds, LongUnaryOperator arrival) {
         int sent = 0;
         for (long at = 0; at < seconds * 1000L; at += 1_000) {
             for (int ship = 1; ship <= ships; ship++) {
@@ -488,7 +517,6 @@ final class BacklogTest {
                 }
             }
         }
-        run();
         return sent;
     }
 
@@ -550,7 +578,7 @@ final class BacklogTest {
         void readInto(Feed feed) {
             due.sort(Comparator.comparingLong(Datagram::atMs));
             var receiver = new Receiver(feed, "port", "port", null, OPTIONS);
-            assertThatThrownBy(() -> receiver.readDatagrams(this)).isInstanceOf(EOFException.class);
+            assertThatThrownBy(() -> receiver.readDatagrams(this, _ -> true)).isInstanceOf(EOFException.class);
         }
 
         @Override

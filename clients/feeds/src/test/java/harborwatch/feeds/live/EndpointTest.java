@@ -50,7 +50,7 @@ final class EndpointTest {
     @Test
     void aConnectionPastTheLimitIsClosed() throws Exception {
         serve(new FutureTask<>(() -> {
-            endpoint.listen(GREET, 2);
+            endpoint.listen(_ -> true, GREET, 2);
             return true;
         }));
 

@@ -20,9 +20,12 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,6 +171,64 @@ final class FeedTest {
                 .satisfiesExactlyInAnyOrder(
                         line -> assertThat(line).contains("\"undecodable\"", "checksum", "line 4: !AIVDM,1,1,,A,torn"),
                         line -> assertThat(line).contains("\"forbidden\"", "\"why\"", "\"lat\":3.0"));
+    }
+
+    @Test
+    void namedReportsThatMissedTheirTimeAreStoredAsLateAlsoAfterARestart() throws Exception {
+        var rows = new Observations();
+        long nowMs = System.currentTimeMillis();
+        rows.add("radar", 0, nowMs - 40_000, DEGREE, DEGREE);
+        rows.setIdentity(rows.add("ais", 0, nowMs - 40_000, 2 * DEGREE, DEGREE), "mmsi:240000002");
+        rows.setIdentity(rows.add("ais", 0, nowMs - 7_200_000, 3 * DEGREE, DEGREE), "mmsi:240000003");
+        var offers = new AtomicInteger();
+        node.verdictByLatitude = _ -> Verdict.LATE;
+        node.takesLate = _ -> offers.incrementAndGet() < 0;
+        runUntil(() -> offers.get() > 0, feed -> feed.submit(rows, false));
+        node.takesLate = _ -> true;
+        runToEnd(input(""));
+
+        assertThat(node.lateBodies).singleElement().asString().hasLineCount(1).contains("mmsi:240000002");
+        assertThat(spool.resolve("refused.jsonl"))
+                .content()
+                .contains("radar", "mmsi:240000003")
+                .doesNotContain("mmsi:240000002");
+        assertThat(Feed.hasUnanswered(spool)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"udp", "tcp-listen"})
+    void aSenderThatIsNotAllowedCancelsNothing(String scheme) throws Exception {
+        int port;
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        Endpoint endpoint = Endpoint.parse(scheme + "://127.0.0.1:" + port);
+        var live = new LiveInputs(null, DecodeOptions.NONE, new AllowedSenders(List.of("127.0.0.2")));
+        runUntil(() -> node.calls().size() >= 2, live.at(endpoint), _ -> {
+            for (int ship = 1; ; ship++) {
+                send("127.0.0.3", endpoint, text(ship, "CANCEL MAYDAY"));
+                send("127.0.0.2", endpoint, text(ship, "MAYDAY"));
+                Thread.sleep(400);
+            }
+        });
+
+        assertThat(node.callBodies).noneMatch(body -> body.contains("cancelled"));
+    }
+
+    private static void send(String from, Endpoint to, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        InetAddress own = InetAddress.getByName(from);
+        if (to.isUdp()) {
+            try (var socket = new DatagramSocket(0, own)) {
+                socket.send(new DatagramPacket(bytes, bytes.length, to.resolve()));
+            }
+            return;
+        }
+        try (var socket = new Socket(to.host(), to.port(), own, 0)) {
+            socket.getOutputStream().write(bytes);
+        } catch (SocketException _) {
+            // The feed does not listen yet, or has hung up.
+        }
     }
 
     @Test

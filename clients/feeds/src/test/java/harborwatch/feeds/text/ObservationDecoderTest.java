@@ -1,15 +1,15 @@
 package harborwatch.feeds.text;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import harborwatch.feeds.decode.DecodeOptions;
-import java.util.Map;
 import static harborwatch.feeds.Heard.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.feeds.Heard;
+import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.decode.Skip;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ObservationDecoderTest {
     @Test

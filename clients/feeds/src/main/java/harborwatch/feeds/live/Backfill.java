@@ -1,0 +1,88 @@
+package harborwatch.feeds.live;
+
+import harborwatch.feeds.live.Forwarder.Answer;
+import harborwatch.feeds.live.Spool.Batch;
+import harborwatch.model.Observations;
+import harborwatch.model.Verdict;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Stores reports that missed their time, as in an outage, as late positions. They wait in the spool, and go at a pace that leaves
+ * a recovering cluster room for the present. Thread-safe.
+ */
+final class Backfill {
+    static final long INTERVAL_MS = 250;
+
+    private static final int ROWS_AN_INTERVAL = 500;
+    /** Those of a shard that is down must not hold up the others at once. */
+    private static final int MOST_ROWS_IN_MEMORY = 50_000;
+    /** Each is a file. A busy feed makes so many in half an hour. */
+    private static final int MOST_BATCHES = 100_000;
+
+    private record Waiting(long number, BitSet rows, Consumer<Batch> onAnswered) {}
+
+    private final Spool spool;
+    private final Function<Observations, CompletableFuture<IntFunction<Answer>>> sender;
+    private final RefusalLog refusals;
+    private final Queue<Waiting> waiting = new LinkedBlockingQueue<>();
+    private final AtomicLong rowsInMemory = new AtomicLong();
+    private final AtomicLong stored = new AtomicLong();
+    private int allowance;
+
+    Backfill(Spool spool, Function<Observations, CompletableFuture<IntFunction<Answer>>> sender, RefusalLog refusals) {
+        this.spool = spool;
+        this.sender = sender;
+        this.refusals = refusals;
+    }
+
+    boolean hasRoom() {
+        return waiting.size() < MOST_BATCHES;
+    }
+
+    /** The batch must stay in the spool until {@code onAnswered} is told that each of those rows is stored or logged. */
+    void add(long number, BitSet rows, Consumer<Batch> onAnswered) {
+        waiting.add(new Waiting(number, rows, onAnswered));
+    }
+
+    long stored() {
+        return stored.get();
+    }
+
+    /** For one thread, once in each interval. */
+    void sendSome() throws IOException {
+        allowance = Math.min(0, allowance) + ROWS_AN_INTERVAL;
+        while (allowance > 0 && rowsInMemory.get() < MOST_ROWS_IN_MEMORY && !waiting.isEmpty()) {
+            Waiting next = waiting.remove();
+            Batch batch = spool.read(next.number);
+            var rows = new Observations();
+            next.rows.stream().forEach(row -> rows.add(batch.rows(), row));
+            allowance -= rows.size();
+            rowsInMemory.addAndGet(batch.rows().size());
+            var _ = sender.apply(rows).thenAccept(answers -> {
+                note(rows, answers);
+                rowsInMemory.addAndGet(-batch.rows().size());
+                next.onAnswered.accept(batch);
+            });
+        }
+    }
+
+    private void note(Observations rows, IntFunction<Answer> answers) {
+        for (int row = 0; row < rows.size(); row++) {
+            Answer answer = answers.apply(row);
+            if (answer.verdict() == Verdict.SAVED) {
+                stored.incrementAndGet();
+            } else {
+                refusals.addObservation(
+                        Verdict.LATE.label(), "nor was it stored as late: " + answer.detail(), rows, row);
+            }
+        }
+    }
+}
