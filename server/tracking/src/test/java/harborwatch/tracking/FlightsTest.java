@@ -54,6 +54,22 @@ class FlightsTest {
         assertThat(play(sky, 50).live).isCloseTo(play(sky, -1).live, within(0.03));
     }
 
+    @Test
+    void aFlightThatManyFastRadarsSeeInTurnIsLive() {
+        var desk = new Desk();
+        var random = new SplittableRandom(1);
+        int radars = 5;
+        for (int plot = 0; plot < 30 * radars; plot++) {
+            double eastM = 200.0 * plot / radars + 10 * random.nextGaussian();
+            Observations rows = desk.report("radar-" + plot % radars, eastM, 10 * random.nextGaussian());
+            rows.scan[rows.size() - 1] = plot / radars;
+            desk.stateError(10);
+            desk.step(1_000 / radars);
+        }
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
     private static Shown play(Sky sky, int takeoverEveryS) {
         var desk = new Desk();
         var random = new SplittableRandom(1);

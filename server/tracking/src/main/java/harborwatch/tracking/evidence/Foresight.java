@@ -64,7 +64,9 @@ public final class Foresight {
         boolean isBeyondChance = straysPerM2 < CLEAR_PER_M2 && byChance < MOST_BY_CHANCE && !contest.hadRivals();
         boolean isOnCourse = missM < MARGIN_M + ERRORS * errorM;
         boolean isBorneOut = isBeyondChance || isOnCourse || track.unbrokenScans == UNBROKEN_SCANS;
-        if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || track.lastSensorKey == plot.sensor.key) {
+        // Under many radars no plot comes a second after the last. But any radar that sees it again tests its course.
+        boolean isRepeat = track.lastSensorKey == plot.sensor.key || track.unbrokenScans > 1;
+        if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || isRepeat) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }
         if (!isOnCourse && byChance > MOST_BY_CHANCE_IF_LOST && mayBeLost(track, plot)) {
