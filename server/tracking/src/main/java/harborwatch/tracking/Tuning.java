@@ -23,9 +23,6 @@ public final class Tuning {
     /** How far from its dead-reckoned place an object is likely to be, as a share of the distance run. */
     public static final double OFF_COURSE_SHARE = 0.25;
 
-    /** The steepest usual climb or descent: about 5,000 feet a minute. */
-    public static final double CLIMB_MPS = 25;
-
     /** The gate, as a squared Mahalanobis distance. With two degrees of freedom it loses one true plot in 60,000. */
     public static final double GATE_SQUARED = 22;
 

@@ -106,7 +106,7 @@ final class Relics {
         tracks.filters.copy(from, to);
         tracks.rota.enter(to);
         to.kind = from.kind;
-        to.altM = from.altM;
+        to.height = from.height == null ? null : from.height.copy();
         to.hits = from.hits;
         to.score = from.score;
         to.lastErrorM = from.lastErrorM;

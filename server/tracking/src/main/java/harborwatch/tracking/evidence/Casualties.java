@@ -175,6 +175,6 @@ public final class Casualties {
         return track.isFlying()
                 || track.kind == Kind.AIRCRAFT
                 || track.kind == Kind.DRONE
-                || (track.kind == Kind.UNKNOWN && track.altM > Report.AIRBORNE_M);
+                || (track.kind == Kind.UNKNOWN && track.isAboveTheSea());
     }
 }

@@ -50,7 +50,7 @@ public final class Hull {
     private Hull() {}
 
     public static boolean mayBeShip(Track track) {
-        return (track.kind == Kind.VESSEL || track.kind == Kind.UNKNOWN)
+        return (track.kind == Kind.VESSEL || (track.kind == Kind.UNKNOWN && !track.isAboveTheSea()))
                 && !track.isCoarse()
                 && track.speedMps() < FASTEST_SHIP_MPS + 2 * track.errMps;
     }

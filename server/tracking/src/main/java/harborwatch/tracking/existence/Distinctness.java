@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
@@ -34,7 +35,6 @@ final class Distinctness {
     private static final double SHIPS_CLOSE_SQUARED = 25;
     private static final double SAME_VELOCITY_SQUARED = 9;
     private static final double FORMATION_M = 1_000;
-    private static final double SAME_HEIGHT_M = 50;
     private static final double ENDS_M = 300;
     private static final double IN_LINE_COSINE = 0.85;
     private static final double LEFT_BEHIND_M = 600;
@@ -196,7 +196,7 @@ final class Distinctness {
     private boolean coincide(Track track, Track other) {
         return pair.of(track, other).isTouching()
                 && pair.isClose()
-                && !(Math.abs(track.altM - other.altM) > SAME_HEIGHT_M)
+                && !Height.differAsRead(track.height, other.height)
                 && isSeldom(scansOf(track, other, Tuning.LEAST_SCANS), TOGETHER_SHARE, 0);
     }
 

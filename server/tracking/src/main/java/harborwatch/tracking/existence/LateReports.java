@@ -94,7 +94,7 @@ public final class LateReports {
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(thought.u, thought.v, report.timeVariance);
         double gain = (thought.xx + thought.yy) * (place.ee + place.nn) / (4 * place.determinant());
-        tracks.trails.add(track, report.timeMs, thought, place, Float.isNaN(report.altM) ? track.altM : report.altM);
+        tracks.trails.add(track, report.timeMs, thought, place, Float.isNaN(report.altM) ? track.altM() : report.altM);
         note(track, contest.evidence, gain);
     }
 
@@ -209,7 +209,7 @@ public final class LateReports {
                             track.lonE7,
                             track.eastMps,
                             track.northMps,
-                            track.altM);
+                            track.altM());
         }
     }
 

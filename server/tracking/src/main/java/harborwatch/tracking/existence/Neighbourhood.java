@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.geometry.Measurement;
@@ -23,7 +24,6 @@ final class Neighbourhood {
     static final double RADIUS_M = 130;
     private static final double CROWD_M = 80;
     private static final double CONTENDER_M = 60;
-    private static final double FLIGHT_LEVEL_M = 250;
 
     /** From the track to its rival, which is the nearest live track that could be on the same object. */
     final Offset toRival = new Offset();
@@ -125,6 +125,6 @@ final class Neighbourhood {
             return !other.isFlying() && !other.isFarCoarserThan(track) && !track.differsInNatureFrom(other);
         }
         double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
-        return partingSquared < track.speedSquared() / 4 && !(Math.abs(track.altM - other.altM) > FLIGHT_LEVEL_M);
+        return partingSquared < track.speedSquared() / 4 && !Height.differ(track.height, other.height);
     }
 }

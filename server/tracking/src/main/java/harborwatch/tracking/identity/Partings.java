@@ -146,7 +146,7 @@ public final class Partings {
     static boolean hangsInTheAir(Track track) {
         Transponder own = track.transponder;
         return track.kind == Kind.AIRCRAFT
-                && track.altM > ALOFT_M
+                && track.altM() > ALOFT_M
                 && (own.stuckMs != 0 || (own.lastPrint == own.printBefore && own.intervalS > 0 && !track.isFlying()))
                 && !track.isSeenAt(own.spokeMs);
     }

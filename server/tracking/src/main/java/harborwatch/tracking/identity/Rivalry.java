@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
@@ -150,7 +151,7 @@ public final class Rivalry {
                 || track.kind != fix.kind
                 || fix.timeMs <= own.heardMs
                 || !Identities.isBeingHeard(track, fix.timeMs)
-                || Math.abs(track.altM - fix.altM) > own.reachM) {
+                || Height.differAsRead(track.height, fix.height())) {
             return false;
         }
         Course first = Course.of(fix, started);

@@ -2,6 +2,7 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.estimation.Height;
 import com.google.common.base.CharMatcher;
 import harborwatch.model.Kind;
 import harborwatch.tracking.state.Tracks;
@@ -11,8 +12,7 @@ import java.util.regex.Pattern;
 /** Tells whether two named tracks are one flight's, heard in two ways. */
 public final class Aliases {
     private static final double ALIAS_SQUARED = 16;
-    /** Barometric and satellite heights differ by less, and so do those above the sea and above the ellipsoid. */
-    private static final double ALIAS_HEIGHT_M = 150;
+    private static final double HEIGHT_SQUARED = 5;
 
     private static final Pattern RADIO_ADDRESS = Pattern.compile(".*\\p{XDigit}{2}([:-]\\p{XDigit}{2}){5}.*");
 
@@ -28,7 +28,7 @@ public final class Aliases {
                 || track.identity == whole.identity
                 || track.kind == Kind.VESSEL
                 || whole.kind == Kind.VESSEL
-                || Math.abs(track.altM - whole.altM) > slack * ALIAS_HEIGHT_M
+                || Height.misfit(track.height, whole.height) > square(slack) * HEIGHT_SQUARED
                 || !mayNameOneFlight(track, whole)) {
             return false;
         }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
@@ -81,7 +82,7 @@ public final class Encounters {
 
     /** True for a track whose echo may be a named one's, if the two touch: its own boat may have been hoisted aboard. */
     public static boolean hasComeTo(Track track, Track ship) {
-        return leavesPlotsTo(ship, track) && ship.isPublishedLive();
+        return leavesPlotsTo(ship, track) && ship.isPublishedLive() && !Height.differ(track.level(), ship.level());
     }
 
     /** A drone that had long hovered on one spot would have been heard before. So such an echo is rather the boat that it rises from. */
@@ -90,7 +91,7 @@ public final class Encounters {
                 && boat.isLive()
                 && !boat.hasIdentity()
                 && !flies(boat)
-                && Float.isNaN(boat.altM)
+                && !boat.isAboveTheSea()
                 && boat.spanMs() > REALIGNED_MS
                 && tracks.filters.stillness(boat) > Tuning.SURELY_STILL;
     }

@@ -31,7 +31,8 @@ final class Pieces {
                 .with(10, new Standing(tracks.clock))
                 .with(11, tracks.detections.trackerState(tracks.sensors))
                 .with(29, new HullState())
-                .with(30, new Sight.TrackerState());
+                .with(30, new Sight.TrackerState())
+                .with(70, new HeightState());
     }
 
     /** What seldom changes, and is written only then. */
