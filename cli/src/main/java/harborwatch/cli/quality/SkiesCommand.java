@@ -1,5 +1,6 @@
 package harborwatch.cli.quality;
 
+import com.google.common.primitives.Booleans;
 import harborwatch.checker.skies.SkyRun;
 import harborwatch.checker.skies.SkyScore;
 import harborwatch.cli.UserError;
@@ -40,6 +41,9 @@ public final class SkiesCommand implements Callable<Integer> {
     @Option(names = "--mixed", description = "Half of the aircraft have transponders, and the radars are rougher.")
     private boolean isMixed;
 
+    @Option(names = "--varied", description = "As --mixed, with climbs, heights of any quality, and all else that a sensor may state.")
+    private boolean isVaried;
+
     @Option(names = "--threads", paramLabel = "N")
     private int threads = 4;
 
@@ -52,10 +56,10 @@ public final class SkiesCommand implements Callable<Integer> {
         if (skies < 1 || trackers < 1 || threads < 1) {
             throw new UserError("--skies, --trackers and --threads must be at least 1");
         }
-        if (isOverCoast && isMixed) {
-            throw new UserError("give either --coast or --mixed");
+        if (Booleans.countTrue(isOverCoast, isMixed, isVaried) > 1) {
+            throw new UserError("give only one of --coast, --mixed and --varied");
         }
-        Sort sort = isOverCoast ? Sort.COAST : isMixed ? Sort.MIXED : Sort.OPEN;
+        Sort sort = isOverCoast ? Sort.COAST : isMixed ? Sort.MIXED : isVaried ? Sort.VARIED : Sort.OPEN;
         SkyScore score = new SkyRun(trackers, hasTakeover, sort).play(firstSeed, skies, threads);
         spec.commandLine().getOut().print(score);
         spec.commandLine().getOut().flush();

@@ -1,5 +1,8 @@
 package harborwatch.simulator.sky;
 
+import org.jspecify.annotations.Nullable;
+import harborwatch.model.Kind;
+import harborwatch.simulator.sensor.Extras;
 import harborwatch.model.Observations;
 import harborwatch.simulator.world.Plane.Point;
 import java.util.List;
@@ -27,6 +30,7 @@ final class AirRadar {
     private final boolean numbersScans;
     private final boolean statesEllipses;
     private final Flaws flaws;
+    private final @Nullable Extras extras;
 
     /** By what factors its errors and its bias exceed the usual, what share of the errors it states, and how its clock is off. */
     record Flaws(double roughness, double bias, double stated, long clockMs) {
@@ -41,7 +45,8 @@ final class AirRadar {
         }
     }
 
-    AirRadar(String name, RandomGenerator random, double spreadM, Flaws flaws) {
+    AirRadar(String name, RandomGenerator random, double spreadM, Flaws flaws, @Nullable Extras extras) {
+        this.extras = extras;
         this.flaws = flaws;
         this.name = name;
         this.random = random;
@@ -101,6 +106,12 @@ final class AirRadar {
             rows.errMinorM[row] = (float) (flaws.stated * Math.min(acrossM, rangeErrorM));
             rows.errAxisDeg[row] = (acrossM > rangeErrorM ? alongDeg + 90 : alongDeg) % 180;
         }
+        if (extras != null && flight == Sky.CLUTTER) {
+            extras.addToClutter(rows, row, true);
+        } else if (extras != null) {
+            Flight seen = sky.flights().get(flight);
+            extras.addTo(rows, row, Kind.AIRCRAFT, sky.heightM(flight, timeMs), seen.speedMps(timeMs), seen.courseDeg(timeMs, sky.plane()));
+        }
     }
 
     private Point along(double bearing, double rangeM) {
@@ -119,12 +130,13 @@ final class AirRadar {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%s: a scan in %d ms, errors %.0f m and %.2f deg, detects %.2f, %d false plots a scan",
+                "%s: a scan in %d ms, errors %.0f m and %.2f deg, detects %.2f, %d false plots a scan%s",
                 name,
                 periodMs,
                 rangeErrorM,
                 Math.toDegrees(bearingErrorRad),
                 detection,
-                falsePlots);
+                falsePlots,
+ extras == null ? "" : ", " + extras);
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.simulator.sky;
 
+import harborwatch.simulator.world.Plane;
 import harborwatch.simulator.world.Plane.Point;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,16 @@ public final class Flight {
         double x = corner.x() * random.nextDouble(-1, 1) - passed.x();
         double y = corner.y() * random.nextDouble(-1, 1) - passed.y();
         Arrays.setAll(path, step -> new Point(path[step].x() + x, path[step].y() + y));
+    }
+
+    double speedMps(long timeMs) {
+        return 10 * Math.hypot(at(timeMs + 100).x() - at(timeMs).x(), at(timeMs + 100).y() - at(timeMs).y());
+    }
+
+    float courseDeg(long timeMs, Plane plane) {
+        Point at = at(timeMs);
+        Point next = at(timeMs + 100);
+        return plane.bearingDeg(at.x(), at.y(), next.x() - at.x(), next.y() - at.y());
     }
 
     public boolean isAloft(long timeMs) {

@@ -1,5 +1,9 @@
 package harborwatch.simulator.sky;
 
+import org.jspecify.annotations.Nullable;
+import harborwatch.model.Aside;
+import harborwatch.simulator.sensor.Extras;
+import harborwatch.simulator.world.Profile;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
@@ -28,10 +32,12 @@ public final class Sky {
     private static final int FIRST_ADDRESS = 0x400001;
     private static final float FIX_ERROR_M = 15;
     private static final double RECEPTION = 0.9;
+    private static final double HEIGHT_SHARE = 0.75;
 
     private final Scenario coast;
     private final Plane plane;
     private final List<Flight> flights;
+    private final List<Profile> profiles;
     private final List<AirRadar> radars = new ArrayList<>();
     private final Observations rows = new Observations();
     private final List<Plot> plots = new ArrayList<>();
@@ -45,7 +51,9 @@ public final class Sky {
         /** Nor here, where they pass above ships. Neither one's sensors see the other. */
         COAST,
         /** Half of them have transponders, and the radars are worse than they say. */
-        MIXED
+        MIXED,
+        /** As mixed, and they climb, and each sensor has its own choice of what to state and how well. */
+        VARIED
     }
 
     public Sky(long seed, Sort sort) {
@@ -59,18 +67,44 @@ public final class Sky {
         flights = Stream.generate(() -> new Flight(random, corner, DURATION_MS))
                 .limit(isOverCoast ? FLIGHTS / 2 : FLIGHTS)
                 .toList();
+        boolean isMixed = sort == Sort.MIXED || sort == Sort.VARIED;
+        // A stream of its own, so that the other sorts do not depend on what it is used for.
+        var variety = new SplittableRandom(~seed).split();
+        profiles = Stream.generate(() -> Profile.draw(variety.nextDouble(300, 12_000), variety))
+                .limit(flights.size())
+                .toList();
         for (int left = random.nextInt(1, 4); left > 0; left--) {
-            AirRadar.Flaws flaws = sort == Sort.MIXED ? AirRadar.Flaws.draw(random) : AirRadar.Flaws.NONE;
-            var radar = new AirRadar(SENSOR_PREFIX + left, random, spreadM, flaws);
+            AirRadar.Flaws flaws = isMixed ? AirRadar.Flaws.draw(random) : AirRadar.Flaws.NONE;
+            Extras extras = sort == Sort.VARIED ? new Extras(variety, HEIGHT_SHARE) : null;
+            var radar = new AirRadar(SENSOR_PREFIX + left, random, spreadM, flaws, extras);
             radar.watch(flights, this);
             radars.add(radar);
         }
-        for (int number = 0; sort == Sort.MIXED && number < flights.size(); number += 2) {
-            transmit(number, random);
+        for (int number = 0; isMixed && number < flights.size(); number += 2) {
+            transmit(number, random, sort == Sort.VARIED ? Squitter.draw(variety) : null, variety);
+        }
+        if (sort == Sort.VARIED) {
+            takeBearings(variety);
         }
     }
 
-    private void transmit(int number, SplittableRandom random) {
+    /** A direction finder at the origin hears some aircraft talk. No track may come of that. */
+    private void takeBearings(SplittableRandom random) {
+        float errorDeg = random.nextFloat(0.5f, 10);
+        for (long timeMs = 0; timeMs < DURATION_MS; timeMs += random.nextLong(500, 10_000)) {
+            Point at = flights.get(random.nextInt(flights.size())).at(timeMs);
+            int row = add(SENSOR_PREFIX + "finder", new Point(0, 0), new Plot(rows.size(), CLUTTER, timeMs, timeMs, 0));
+            double bearingDeg = plane.bearingDeg(0, 0, at.x(), at.y()) + errorDeg * random.nextGaussian();
+            Aside.setBearing(rows, row, (float) (bearingDeg + 360) % 360, errorDeg);
+        }
+    }
+
+    double heightM(int flight, long timeMs) {
+        return profiles.get(flight).heightAt(timeMs);
+    }
+
+    private void transmit(int number, SplittableRandom random, @Nullable Squitter squitter, SplittableRandom variety) {
+        float errorM = squitter == null ? FIX_ERROR_M : squitter.errorM();
         Flight flight = flights.get(number);
         long intervalMs = random.nextBoolean() ? 1_000 : random.nextLong(2_000, 10_000);
         for (long timeMs = random.nextLong(intervalMs); timeMs < DURATION_MS; timeMs += intervalMs) {
@@ -78,15 +112,17 @@ public final class Sky {
                 continue;
             }
             Point at = flight.at(timeMs);
-            Point next = flight.at(timeMs + 100);
             var fix = new Point(
-                    at.x() + FIX_ERROR_M * random.nextGaussian(), at.y() + FIX_ERROR_M * random.nextGaussian());
+                    at.x() + errorM * random.nextGaussian(), at.y() + errorM * random.nextGaussian());
             int row = add(SENSOR_PREFIX + "receiver", fix, new Plot(rows.size(), number, timeMs, timeMs, intervalMs));
             rows.errM[row] = FIX_ERROR_M;
             rows.kind[row] = Kind.AIRCRAFT.code();
             rows.identity[row] = Identity.icao(FIRST_ADDRESS + number);
-            rows.speedMps[row] = (float) (10 * Math.hypot(next.x() - at.x(), next.y() - at.y()));
-            rows.courseDeg[row] = plane.bearingDeg(at.x(), at.y(), next.x() - at.x(), next.y() - at.y());
+            rows.speedMps[row] = (float) flight.speedMps(timeMs);
+            rows.courseDeg[row] = flight.courseDeg(timeMs, plane);
+            if (squitter != null) {
+                squitter.restate(rows, row, heightM(number, timeMs), variety);
+            }
         }
     }
 
