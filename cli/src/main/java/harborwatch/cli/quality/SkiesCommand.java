@@ -41,7 +41,9 @@ public final class SkiesCommand implements Callable<Integer> {
     @Option(names = "--mixed", description = "Half of the aircraft have transponders, and the radars are rougher.")
     private boolean isMixed;
 
-    @Option(names = "--varied", description = "As --mixed, with climbs, heights of any quality, and all else that a sensor may state.")
+    @Option(
+            names = "--varied",
+            description = "As --mixed, with climbs, heights of any quality, and all else that a sensor may state.")
     private boolean isVaried;
 
     @Option(names = "--threads", paramLabel = "N")

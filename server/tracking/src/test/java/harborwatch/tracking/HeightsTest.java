@@ -3,11 +3,11 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.Set;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -30,8 +30,17 @@ class HeightsTest {
 
     @ParameterizedTest(name = "good to {0} m, stated as {1} m, {2} m too high, climbing at {3} m/s")
     @CsvSource({
-        "3,3,0,0", "3,3,180,0", "3,3,0,25", "20,20,400,0", "100,100,150,-20", "300,300,300,0", "400,200,-300,10",
-        "1000,1000,1000,0", "10,NaN,-350,15", "400,NaN,400,0", "1000,NaN,0,0"
+        "3,3,0,0",
+        "3,3,180,0",
+        "3,3,0,25",
+        "20,20,400,0",
+        "100,100,150,-20",
+        "300,300,300,0",
+        "400,200,-300,10",
+        "1000,1000,1000,0",
+        "10,NaN,-350,15",
+        "400,NaN,400,0",
+        "1000,NaN,0,0"
     })
     void anAircraftIsLiveOnceWhateverItsRadarsHeightsAreLike(double errorM, float statedM, double biasM, double mps) {
         var radars = List.of(
@@ -51,14 +60,21 @@ class HeightsTest {
         });
 
         assertThat(live.stream().filter(count -> count > FLIGHTS)).hasSizeLessThan(5);
-        assertThat(live.stream().mapToInt(count -> count).average().orElseThrow()).isGreaterThan(0.97 * FLIGHTS);
+        assertThat(live.stream().mapToInt(count -> count).average().orElseThrow())
+                .isGreaterThan(0.97 * FLIGHTS);
     }
 
     @ParameterizedTest(name = "seen by {0} and {1}, good to {2} m, stated as {3} m, one named: {4}")
     @CsvSource({
-        "a,a,3,3,false", "a,a,30,30,false", "a,a,10,NaN,false", "a,b,10,10,false", "a,a,15,15,true", "a,b,15,15,true"
+        "a,a,3,3,false",
+        "a,a,30,30,false",
+        "a,a,10,NaN,false",
+        "a,b,10,10,false",
+        "a,a,15,15,true",
+        "a,b,15,15,true"
     })
-    void aircraftThatAreOneLevelApartStayTwo(String lower, String upper, double errorM, float statedM, boolean isNamed) {
+    void aircraftThatAreOneLevelApartStayTwo(
+            String lower, String upper, double errorM, float statedM, boolean isNamed) {
         List<Integer> live = play(second -> {
             // The upper one draws level, and then keeps station.
             double asideM = Math.max(0, 40 - second) * 25;
@@ -135,7 +151,8 @@ class HeightsTest {
             plot(radar, second, FLIGHT_MPS, 0, 2_000 + 20 * second);
         });
 
-        assertThat(missesM.stream().mapToDouble(missM -> missM).average().orElseThrow()).isLessThan(140);
+        assertThat(missesM.stream().mapToDouble(missM -> missM).average().orElseThrow())
+                .isLessThan(140);
     }
 
     /** Returns how many tracks were live in each second, once all could be. */
@@ -150,7 +167,7 @@ class HeightsTest {
             }
             sensors.accept(second);
         });
-        assertThat(desk.handoffs).isPositive();
+        assertThat(desk.tracksHandedOff).isPositive();
         return live;
     }
 

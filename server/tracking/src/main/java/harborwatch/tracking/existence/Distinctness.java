@@ -2,9 +2,9 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Detections;

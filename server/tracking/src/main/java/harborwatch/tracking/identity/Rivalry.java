@@ -1,9 +1,9 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;

@@ -2,9 +2,9 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.estimation.Height;
 import com.google.common.base.CharMatcher;
 import harborwatch.model.Kind;
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import java.util.regex.Pattern;

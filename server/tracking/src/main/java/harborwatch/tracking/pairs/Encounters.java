@@ -1,8 +1,8 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.estimation.Height;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;

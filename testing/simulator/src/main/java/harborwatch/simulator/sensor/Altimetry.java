@@ -36,7 +36,8 @@ public record Altimetry(double errorM, float statedM, double biasM, double biasS
         float errorM = random.nextInt(3, 46);
         return random.nextBoolean()
                 ? new Altimetry(errorM, errorM, random.nextDouble(-50, 50), 0, 1)
-                : new Altimetry(3, Float.NaN, random.nextDouble(-80, 80), random.nextDouble(-0.03, 0.03), HUNDRED_FEET_M);
+                : new Altimetry(
+                        3, Float.NaN, random.nextDouble(-80, 80), random.nextDouble(-0.03, 0.03), HUNDRED_FEET_M);
     }
 
     /** NaN if it gives none. */

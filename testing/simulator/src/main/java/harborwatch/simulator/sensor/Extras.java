@@ -49,6 +49,9 @@ public final class Extras {
 
     @Override
     public String toString() {
-        return altimetry + (statesVelocity ? ", velocities" : "") + (statesKind ? ", kinds" : "") + (cutsTimes ? ", whole seconds" : "");
+        return altimetry
+                + (statesVelocity ? ", velocities" : "")
+                + (statesKind ? ", kinds" : "")
+                + (cutsTimes ? ", whole seconds" : "");
     }
 }

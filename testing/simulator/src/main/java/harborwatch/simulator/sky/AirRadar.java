@@ -1,13 +1,13 @@
 package harborwatch.simulator.sky;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.Kind;
-import harborwatch.simulator.sensor.Extras;
 import harborwatch.model.Observations;
+import harborwatch.simulator.sensor.Extras;
 import harborwatch.simulator.world.Plane.Point;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A long-range radar, which turns in 4 to 12 s and sends its plots a sector at a time. */
 final class AirRadar {
@@ -110,7 +110,13 @@ final class AirRadar {
             extras.addToClutter(rows, row, true);
         } else if (extras != null) {
             Flight seen = sky.flights().get(flight);
-            extras.addTo(rows, row, Kind.AIRCRAFT, sky.heightM(flight, timeMs), seen.speedMps(timeMs), seen.courseDeg(timeMs, sky.plane()));
+            extras.addTo(
+                    rows,
+                    row,
+                    Kind.AIRCRAFT,
+                    sky.heightM(flight, timeMs),
+                    seen.speedMps(timeMs),
+                    seen.courseDeg(timeMs, sky.plane()));
         }
     }
 
@@ -137,6 +143,6 @@ final class AirRadar {
                 Math.toDegrees(bearingErrorRad),
                 detection,
                 falsePlots,
- extras == null ? "" : ", " + extras);
+                extras == null ? "" : ", " + extras);
     }
 }

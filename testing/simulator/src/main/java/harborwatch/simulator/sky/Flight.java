@@ -42,7 +42,10 @@ public final class Flight {
     }
 
     double speedMps(long timeMs) {
-        return 10 * Math.hypot(at(timeMs + 100).x() - at(timeMs).x(), at(timeMs + 100).y() - at(timeMs).y());
+        return 10
+                * Math.hypot(
+                        at(timeMs + 100).x() - at(timeMs).x(),
+                        at(timeMs + 100).y() - at(timeMs).y());
     }
 
     float courseDeg(long timeMs, Plane plane) {

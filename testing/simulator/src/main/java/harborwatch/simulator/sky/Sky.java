@@ -1,23 +1,23 @@
 package harborwatch.simulator.sky;
 
-import org.jspecify.annotations.Nullable;
-import harborwatch.model.Aside;
-import harborwatch.simulator.sensor.Extras;
-import harborwatch.simulator.world.Profile;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Site;
 import harborwatch.simulator.scenario.Traffic;
+import harborwatch.simulator.sensor.Extras;
 import harborwatch.simulator.world.Plane;
 import harborwatch.simulator.world.Plane.Point;
+import harborwatch.simulator.world.Profile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Five minutes of aircraft under one to three radars, all drawn from a seed. */
 public final class Sky {
@@ -95,7 +95,7 @@ public final class Sky {
             Point at = flights.get(random.nextInt(flights.size())).at(timeMs);
             int row = add(SENSOR_PREFIX + "finder", new Point(0, 0), new Plot(rows.size(), CLUTTER, timeMs, timeMs, 0));
             double bearingDeg = plane.bearingDeg(0, 0, at.x(), at.y()) + errorDeg * random.nextGaussian();
-            Aside.setBearing(rows, row, (float) (bearingDeg + 360) % 360, errorDeg);
+            UntrackedReport.setBearing(rows, row, (float) (bearingDeg + 360) % 360, errorDeg);
         }
     }
 
@@ -112,8 +112,7 @@ public final class Sky {
                 continue;
             }
             Point at = flight.at(timeMs);
-            var fix = new Point(
-                    at.x() + errorM * random.nextGaussian(), at.y() + errorM * random.nextGaussian());
+            var fix = new Point(at.x() + errorM * random.nextGaussian(), at.y() + errorM * random.nextGaussian());
             int row = add(SENSOR_PREFIX + "receiver", fix, new Plot(rows.size(), number, timeMs, timeMs, intervalMs));
             rows.errM[row] = FIX_ERROR_M;
             rows.kind[row] = Kind.AIRCRAFT.code();
