@@ -41,7 +41,7 @@ public interface Territory {
     /** Those who own any cells, however far away. */
     IntStream others();
 
-    /** False while handoffs to the neighbour are not being taken. They would wait, and their tracks with them. */
+    /** False while the neighbour has no worker, or is not taking handoffs. They would wait, and their tracks with them. */
     boolean isReachable(int neighbour);
 
     /** Changes whenever an answer of {@link #ownerAt} does, so that answers can be cached. */

@@ -110,7 +110,6 @@ class NamedShipsLiveOnceTest {
         });
     }
 
-    @KnownBug("far-namesakes-lack-conflict-flag")
     @Test
     void andBothAreFlaggedAsTheyAreOnOneShard() {
         for (int trackers = 1; trackers <= 2; trackers++) {
@@ -126,6 +125,36 @@ class NamedShipsLiveOnceTest {
                     .filteredOn(row -> (desk.picture.rows().flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
                     .hasSize(2);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,5", "10,5", "10,0", "30,0"})
+    void theirFlagsAreSteadyOutlastFaultsAndGoWithTheNamesake(int everyS, float speedMps) {
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 240_000_000 ? 1 : 0);
+        desk.play(0, 1_200, second -> {
+            desk.ghostsArrive = second < 250 || second >= 280;
+            if (second == 200) {
+                desk.failOver(0);
+            }
+            if (second % everyS == 0) {
+                desk.fix("west", "mmsi:240000100", 0, speedMps * second, speedMps, 0);
+            }
+            if (second % everyS == 1 && second < 400) {
+                desk.fix("east", "mmsi:240000100", 140_000, speedMps * second, speedMps, 0);
+            }
+            if (second > 150 && second < 400 && (second < 250 || second > 330)) {
+                assertThat(flagged(desk)).as("second %d", second).isEqualTo(2);
+            }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(flagged(desk)).isZero();
+    }
+
+    private static long flagged(Desk desk) {
+        return desk.liveRows().stream()
+                .filter(row -> (desk.picture.rows().flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
+                .count();
     }
 
     /** One named ship turns now and then under a radar. Half of them repeat their first speed and course. */

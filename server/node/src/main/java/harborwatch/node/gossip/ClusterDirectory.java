@@ -8,6 +8,7 @@ import harborwatch.model.Levels;
 import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +24,7 @@ public final class ClusterDirectory implements Directory {
     private final ClusterLevel level;
     private volatile Runnable onNewLeader = () -> {};
     private volatile long readersLagMs;
+    private volatile BitSet stopped = new BitSet();
 
     public ClusterDirectory(StateCopy copy) {
         this(copy, ClusterLevel.unsaved(Levels.OWN));
@@ -62,6 +64,16 @@ public final class ClusterDirectory implements Directory {
     @Override
     public OverloadedAreas overloadedAreas(int shard) {
         return overloaded.getOrDefault(shard, OverloadedAreas.NONE);
+    }
+
+    /** The set must not change afterwards. */
+    void noteStopped(BitSet shards) {
+        stopped = shards;
+    }
+
+    @Override
+    public boolean isStopped(int shard) {
+        return stopped.get(shard);
     }
 
     void noteReadersLag(long ms) {

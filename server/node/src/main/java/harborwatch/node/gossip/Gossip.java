@@ -44,6 +44,9 @@ public final class Gossip {
     /** Until its leaders have heard too. A handover that they refused would count against it. */
     private static final long UNFIT_AFTER_SLOW_MS = 2_500;
 
+    /** A new leader's first report follows its claim within a few beats. */
+    private static final long STOPPED_AFTER_MS = 1_000;
+
     private static final int HEARTBEATS_PASSED_ON = 6;
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -64,6 +67,7 @@ public final class Gossip {
     private final Map<Integer, Heard> heard = new ConcurrentHashMap<>();
     private final Map<Integer, Reported> reported = new ConcurrentHashMap<>();
     private final Map<Integer, Long> slowAtMs = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> unledSinceMs = new HashMap<>();
     private final Set<Integer> accusers = ConcurrentHashMap.newKeySet();
     private final Set<Integer> owedReply = ConcurrentHashMap.newKeySet();
     private final BitSet announcedUp = new BitSet();
@@ -173,6 +177,7 @@ public final class Gossip {
         int[] beats = liveness.beats(nowMs);
         logChanges(beats);
         directory.noteReadersLag(worstReadersLagMs());
+        directory.noteStopped(stoppedShards(nowMs));
 
         // A node's file may list nodes that have never joined.
         ClusterState state = copy.get();
@@ -323,6 +328,18 @@ public final class Gossip {
                 .mapToLong(last -> last.heartbeat().readersLagMs())
                 .max()
                 .orElse(0);
+    }
+
+    private BitSet stoppedShards(long nowMs) {
+        var stopped = new BitSet();
+        for (int shard = 0; shard < directory.shardCount(); shard++) {
+            if (currentReport(shard).isPresent()) {
+                unledSinceMs.remove(shard);
+            } else {
+                stopped.set(shard, nowMs - unledSinceMs.computeIfAbsent(shard, _ -> nowMs) >= STOPPED_AFTER_MS);
+            }
+        }
+        return stopped;
     }
 
     private void followMembers() {

@@ -49,6 +49,27 @@ final class GossipTest {
     }
 
     @Test
+    void aShardIsStoppedWhileItHasNoLeaderButNotInATakeover() {
+        NODES.forEach(this::start);
+        lead(1, 4);
+        pass(2000);
+        running.remove(1);
+        pass(1800);
+        assertThat(node(3).directory().isStopped(0)).isFalse();
+
+        pass(1200);
+        assertThat(node(3).directory().isStopped(0)).isTrue();
+
+        lead(2, 5);
+        pass(400);
+        assertThat(node(3).directory().isStopped(0)).isFalse();
+
+        node(2).describe(new Condition(false, "", List.of()));
+        pass(1600);
+        assertThat(node(3).directory().isStopped(0)).as("its leader has stepped down").isTrue();
+    }
+
+    @Test
     void theLeaderOfARewoundLogIsBelievedOnceNobodyClaimsAHigherEpoch() {
         NODES.forEach(this::start);
         lead(1, 40);

@@ -23,6 +23,11 @@ public interface Directory {
 
     Leader leader(int shard);
 
+    /** True while no worker of the shard has been heard from for longer than a takeover takes. */
+    default boolean isStopped(int shard) {
+        return false;
+    }
+
     /** Empty for a node that is not known. */
     default String siteOf(int node) {
         return "";

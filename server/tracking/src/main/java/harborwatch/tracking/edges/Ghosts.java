@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ghosts {
     /** The ghost of a neighbour that is down takes no reports, but its track is still shown, so it bars a second. */
-    static final long ORPHAN_LIFE_MS = 6_000;
+    private static final long ORPHAN_LIFE_MS = 6_000;
     /** It keeps its object off the screen, for as long as its course says where that is. */
     private static final long SUPPRESSED_ORPHAN_LIFE_MS = 60_000;
 
@@ -111,6 +111,11 @@ public final class Ghosts {
         inquiries.consider(track);
         send(track, audienceOf(track), REVIEW_MS);
         return track.shownTo.length > 0;
+    }
+
+    /** True if another live track has its identity, on any shard. Call it at each review of a live track. */
+    public boolean hasLiveNamesake(Track track) {
+        return inquiries.hasLiveNamesake(track);
     }
 
     /** Asks the shards around the place of a dormant track which of their ships can have met its boat, and returns them. */

@@ -2,6 +2,7 @@ package harborwatch.tracking.edges;
 
 import com.google.common.primitives.Ints;
 import harborwatch.model.Identity;
+import harborwatch.model.TrackRows;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Partners;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 /**
  * A false position can lie anywhere, so a new transponder's identity is asked of every other shard. One that has it sends
  * its ghost back. From then on the two shards show each other those tracks, until they are known to be two objects.
+ * After that each only asks now and then whether the other is still live.
  */
 final class Inquiries {
     /** Each message may be lost, so the first few fixes all ask. */
@@ -25,6 +27,9 @@ final class Inquiries {
     private static final int SILENCE_PER_PAUSE = 16;
     private static final long SHORTEST_PAUSE_MS = 4_000;
     private static final long LONGEST_PAUSE_MS = 30_000;
+    /** Enough for several questions, and for a takeover. */
+    private static final long ANSWERED_MS = 5_000;
+
     private static final long[] NONE = {};
 
     private final Tracks tracks;
@@ -49,6 +54,25 @@ final class Inquiries {
         if (seeksPartner && tracks.holders.first(partner) == null) {
             waiting.add(partner);
         }
+    }
+
+    /** A namesake whose ghost has lapsed counts until the other shards have had time to answer. */
+    boolean hasLiveNamesake(Track track) {
+        Transponder own = track.transponder;
+        Track namesake = tracks.holders.namesake(track);
+        boolean isInView = namesake != null && namesake.isLive();
+        if (isInView || !own.isShared) {
+            own.soughtAwakeMs = 0;
+            return isInView;
+        }
+        long awakeMs = tracks.clock.awakeMs();
+        own.soughtAwakeMs = own.soughtAwakeMs == 0 ? awakeMs : own.soughtAwakeMs;
+        boolean isAwaited = awakeMs - own.soughtAwakeMs < ANSWERED_MS;
+        if (isAwaited || awakeMs >= own.asksAwakeMs) {
+            own.asksAwakeMs = awakeMs + LONGEST_PAUSE_MS;
+            waiting.add(track.identity);
+        }
+        return isAwaited && (track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0;
     }
 
     /** The first questions are lost if a shard is down or cut off. So a track whose fixes have ceased asks too, ever less often. */

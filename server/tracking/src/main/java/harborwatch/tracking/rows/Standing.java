@@ -104,5 +104,6 @@ final class Standing implements StatePiece {
         track.leap = Leap.keep(track, fields);
         track.passage = Passage.keep(track, fields);
         track.wasAloneInOutage = fields.flag(track.wasAloneInOutage);
+        track.cameFrom = (int) fields.whole(track.cameFrom, Track.NONE);
     }
 }

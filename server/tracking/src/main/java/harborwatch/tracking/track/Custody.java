@@ -27,6 +27,9 @@ public abstract sealed class Custody extends Doubts permits Track {
     /** Until when it is not handed on. */
     public long stayAwakeMs;
 
+    /** The stopped shard from whose water it may have come, if any; see {@code StoppedShards}. */
+    public int cameFrom = NONE;
+
     Custody(int slot) {
         super(slot);
     }

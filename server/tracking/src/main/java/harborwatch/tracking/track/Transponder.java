@@ -68,6 +68,8 @@ public final class Transponder {
 
     /** When the other shards are next to be asked whether it has gone to them. */
     public long asksAwakeMs;
+    /** Since when no live namesake has been in view though it is shared, or zero. */
+    public long soughtAwakeMs;
     /** The identity that it may have had before, or may have now, on another track. */
     public long alias = Identity.NONE;
     /** The time of the position that it keeps repeating under way, or zero. */

@@ -5,12 +5,14 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
 import harborwatch.simulator.sensor.Packet;
+import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.DoubleOdds;
 import harborwatch.tracking.pipeline.Tracker;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 /** Several trackers in one thread, wired as a cluster wires them: by cell, with handoffs and ghosts that take time. */
 public final class TrackerGroup {
     private static final long TRANSIT_MS = 60;
+    private static final long STOP_NOTICED_MS = 2_700;
 
     private final DoubleOdds doubleOdds;
     private final List<Member> members;
@@ -28,7 +31,6 @@ public final class TrackerGroup {
     private long revision;
     private long lastTrackId;
     private long trackerNanos;
-    private long steppedMs;
 
     private record Delivery(long dueMs, LongConsumer arrive) {}
 
@@ -60,23 +62,37 @@ public final class TrackerGroup {
 
     /** Gives every tracker what has reached it, and passes on what each then does. */
     public void step(long nowMs, Consumer<Step> published) {
-        steppedMs = nowMs;
         long began = System.nanoTime();
         while (!inTransit.isEmpty() && inTransit.element().dueMs <= nowMs) {
             inTransit.remove().arrive.accept(nowMs);
         }
         trackerNanos += System.nanoTime() - began;
         for (Member member : members) {
-            published.accept(member.step(nowMs));
+            if (member.isStopped) {
+                member.admitted.clear();
+            } else {
+                published.accept(member.step(nowMs));
+            }
         }
     }
 
-    /** Replaces every tracker by one that knows only the published rows, as after a failover. */
+    /** As when a shard loses its majority: its reports are refused, and its handoffs wait. */
+    void stop(int tracker) {
+        members.get(tracker).isStopped = true;
+    }
+
+    /** Replaces a tracker by one that knows only the published rows, as after a failover. */
+    void restart(int tracker, long nowMs) {
+        Member member = members.get(tracker);
+        member.tracker = member.newTracker();
+        member.tracker.restore(member.committed.rows(), member.sensorModels, member.steppedMs, nowMs);
+        member.isStopped = false;
+        member.waiting.forEach(handoff -> handoff.accept(nowMs));
+        member.waiting.clear();
+    }
+
     public void restartAll(long nowMs) {
-        for (Member member : members) {
-            member.tracker = member.newTracker();
-            member.tracker.restore(member.committed.rows(), member.sensorModels, steppedMs, nowMs);
-        }
+        members.forEach(member -> restart(member.number, nowMs));
     }
 
     /** Tells every tracker that reports are being refused. */
@@ -107,8 +123,11 @@ public final class TrackerGroup {
         final int number;
         final Observations admitted = new Observations();
         final TrackTable committed = new TrackTable();
+        final List<LongConsumer> waiting = new ArrayList<>();
         Tracker tracker;
         byte[] sensorModels = {};
+        long steppedMs;
+        boolean isStopped;
 
         Member(int number) {
             this.number = number;
@@ -120,6 +139,7 @@ public final class TrackerGroup {
         }
 
         Step step(long nowMs) {
+            steppedMs = nowMs;
             long began = System.nanoTime();
             tracker.observe(admitted, nowMs);
             Step step = tracker.finishStep(nowMs);
@@ -130,12 +150,20 @@ public final class TrackerGroup {
             step.handoffs().forEach((to, handoff) -> {
                 IntStream.range(0, handoff.tracks().size())
                         .forEach(row -> committed.remove(handoff.tracks().id(row)));
-                send(nowMs, atMs -> members.get(to).tracker.acceptHandoff(number, handoff, atMs));
+                send(nowMs, atMs -> members.get(to).accept(number, handoff, atMs));
             });
             step.ghosts()
                     .forEach((to, ghosts) ->
                             send(nowMs, atMs -> members.get(to).tracker.acceptGhosts(number, ghosts, atMs)));
             return step;
+        }
+
+        void accept(int sender, Handoff handoff, long nowMs) {
+            if (isStopped) {
+                waiting.add(atMs -> tracker.acceptHandoff(sender, handoff, atMs));
+            } else {
+                tracker.acceptHandoff(sender, handoff, nowMs);
+            }
         }
 
         private void send(long nowMs, LongConsumer arrive) {
@@ -159,7 +187,8 @@ public final class TrackerGroup {
 
         @Override
         public boolean isReachable(int neighbour) {
-            return true;
+            Member other = members.get(neighbour);
+            return !other.isStopped || steppedMs - other.steppedMs < STOP_NOTICED_MS;
         }
 
         @Override
