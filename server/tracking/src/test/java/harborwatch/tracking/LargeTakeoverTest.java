@@ -13,11 +13,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Ships on a grid, 300 m apart, whose rows come in no order. */
@@ -87,20 +85,10 @@ class LargeTakeoverTest {
                 .isTrue();
     }
 
-    /**
-     * Every run does the same work in the same steps. A shared core, or the first touch of a virtual machine's memory,
-     * adds even to a thread's own time, so each step counts at its quickest.
-     */
+    /** It is timed by its thread, since a busy machine is no fault of the tracker's. */
     @Test
     void aFullWorkerIsRestoredInTime() {
-        List<List<Duration>> runs = Stream.generate(LargeTakeoverTest::timeStepsOfAFullWorker)
-                .limit(3)
-                .toList();
-        assertThat(IntStream.range(0, runs.getFirst().size())
-                        .mapToObj(step -> Collections.min(
-                                runs.stream().map(run -> run.get(step)).toList())))
-                .allSatisfy(took -> assertThat(took).isLessThan(Duration.ofSeconds(1)));
-        assertThat(Collections.max(runs.getFirst())).as("with cold code").isLessThan(Duration.ofSeconds(3));
+        assertThat(timeStepsOfAFullWorker()).allSatisfy(took -> assertThat(took).isLessThan(Duration.ofSeconds(1)));
     }
 
     /** The first includes the takeover. */

@@ -20,8 +20,18 @@ class StoppedShardTest {
 
     @ParameterizedTest(name = "{0} m/s, fixes every {1} s, plots every {2} s, crosses {3} s into a stop of {4} s")
     @CsvSource({
-        "15,1,0,6,40", "8,10,0,2,60", "8,30,0,50,200", "8,10,3,20,90", "8,0,3,1,20", "8,0,3,6,28", "2,0,2,30,120",
-        "15,0,2,100,400", "200,1,0,10,60", "200,0,4,10,60", "200,1,4,5,20", "5,2,2,1,8"
+        "15,1,0,6,40",
+        "8,10,0,2,60",
+        "8,30,0,50,200",
+        "8,10,3,20,90",
+        "8,0,3,1,20",
+        "8,0,3,6,28",
+        "2,0,2,30,120",
+        "15,0,2,100,400",
+        "200,1,0,10,60",
+        "200,0,4,10,60",
+        "200,1,4,5,20",
+        "5,2,2,1,8"
     })
     void aCraftThatLeavesIsLiveOnceAndStaysOnTheScreen(float speedMps, int fixS, int scanS, int crossesS, int lastsS) {
         int backS = STOPS_S + lastsS;

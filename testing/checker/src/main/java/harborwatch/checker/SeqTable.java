@@ -65,12 +65,20 @@ public final class SeqTable {
             if (page[LAST_PUT_MS] >= timeMs || Arrays.stream(page, 0, PAGE_SIZE).anyMatch(isNeeded)) {
                 return false;
             }
-            for (int index = 0; index < PAGE_SIZE; index++) {
-                if (page[index] != 0) {
-                    removed.visit(sensor, entry.getLongKey() << PAGE_BITS | index, page[index]);
-                }
-            }
+            visit(sensor, entry.getLongKey(), page, removed);
             return true;
         }));
+    }
+
+    public void forEach(Visitor visitor) {
+        pagesBySensor.forEach((sensor, pages) -> pages.forEach((number, page) -> visit(sensor, number, page, visitor)));
+    }
+
+    private static void visit(String sensor, long pageNumber, long[] page, Visitor visitor) {
+        for (int index = 0; index < PAGE_SIZE; index++) {
+            if (page[index] != 0) {
+                visitor.visit(sensor, pageNumber << PAGE_BITS | index, page[index]);
+            }
+        }
     }
 }

@@ -66,7 +66,9 @@ final class GossipTest {
 
         node(2).describe(new Condition(false, "", List.of()));
         pass(1600);
-        assertThat(node(3).directory().isStopped(0)).as("its leader has stepped down").isTrue();
+        assertThat(node(3).directory().isStopped(0))
+                .as("its leader has stepped down")
+                .isTrue();
     }
 
     @Test

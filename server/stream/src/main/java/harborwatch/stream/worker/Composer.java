@@ -135,7 +135,10 @@ final class Composer {
         stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
-        territory = new ShardTerritory(shard, state.ownership, other -> outgoing.isReachable(other) && !context.directory().isStopped(other));
+        territory = new ShardTerritory(
+                shard,
+                state.ownership,
+                other -> outgoing.isReachable(other) && !context.directory().isStopped(other));
         territory.useHint(context.directory().cells());
         tables = new Tables(state.tables());
         tables.followOn(shard, state.newIds.heirsAmong(state.trackTable()));

@@ -17,6 +17,7 @@ public enum Breach {
     CURSOR_NOT_HELD("a cursor under 60 s old was turned down"),
     STALE_READ("a read was older than what a client had seen"),
     TOO_SLOW("under 99% of saved observations were published within 3 s"),
+    OVERDUE("an observation took over 100 s to be published"),
     TOO_MANY_REFUSED("over 1% of timely reports were not saved"),
     SHOWN_TWICE("an object was shown as two live tracks for over 10 s"),
     NO_SERVICE("the cluster did not do its job");

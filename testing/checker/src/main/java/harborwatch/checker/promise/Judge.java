@@ -72,7 +72,12 @@ public final class Judge {
         ledger.listed(witness, updates, nowMs);
     }
 
-    /** The witness need not list what was sent before this time. */
+    /** The checker itself was held up, so this time counts toward no observation's deadline. */
+    public void stalled(long fromMs, long toMs) {
+        ledger.noteStall(fromMs, toMs);
+    }
+
+    /** The witness need not list what was sent in the 100 s before this time. */
     public void excuse(Witness witness, long untilMs) {
         ledger.excuse(witness, untilMs);
     }

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Ledger {
-    /** A sender gives up after 60 s, and a cursor is held for 60 s, so by now nothing more is expected of a settled account. */
-    private static final long OPEN_MS = 100_000;
     /** The cluster's clock trails the true time, by a tick and a heartbeat or two. */
     private static final long CLOCK_TRAILS_MS = 2_000;
 
@@ -46,6 +44,7 @@ final class Ledger {
     private static final long TRACK = -1L << 44;
 
     private final SeqTable words = new SeqTable();
+    private final Deadlines deadlines = new Deadlines();
     private final Map<String, Long> lowestSeq = new HashMap<>();
     private final List<Witness> witnesses;
     private final Findings findings;
@@ -121,6 +120,9 @@ final class Ledger {
                 savedButUnseen[witness.number] -= (word & SAVED) != 0 && isOwed(witness, word) ? 1 : 0;
                 witness.latency().record(word & SENT_MS, nowMs - startMs, (word & IN_HARBOR) != 0);
                 oldestSentMs = Math.min(oldestSentMs, word & SENT_MS);
+                if (isOverdue(witness, word, nowMs)) {
+                    noteMiss(Breach.OVERDUE, sensor, seq, word, "listed to " + witness.name(), nowMs);
+                }
             } else if (word != 0 || isOurs(witness, sensor, seq)) {
                 findings.add(
                         breach,
@@ -139,10 +141,19 @@ final class Ledger {
         }
     }
 
-    /** The witness has lost its place in the stream, and owes nothing that was sent until now. */
+    /** The witness has lost its place in the stream, and no longer owes what was sent until now. That does not explain what was overdue before. */
     void excuse(Witness witness, long nowMs) {
+        words.forEach((sensor, seq, word) -> {
+            if ((word & seenBy(witness)) == 0 && (word & (SAVED | SEEN)) != 0 && isOverdue(witness, word, nowMs)) {
+                noteMiss(Breach.STREAMS_DIFFER, sensor, seq, word, "still not listed to " + witness.name(), nowMs);
+            }
+        });
         witness.accountableFromMs = Math.max(0, nowMs - startMs);
         savedButUnseen[witness.number] = 0;
+    }
+
+    void noteStall(long fromMs, long toMs) {
+        deadlines.noteStall(fromMs - startMs, toMs - startMs);
     }
 
     boolean allSavedAreSeen() {
@@ -150,11 +161,24 @@ final class Ledger {
     }
 
     void closeOldAccounts(long nowMs) {
-        words.removeOlderThan(nowMs - OPEN_MS, this::isAwaited, this::close);
+        words.removeOlderThan(nowMs - Deadlines.LONGEST_WAIT_MS, this::isAwaited, this::close);
     }
 
     void closeAllAccounts() {
         words.removeOlderThan(Long.MAX_VALUE, this::close);
+        deadlines.judge(findings);
+    }
+
+    private boolean isOverdue(Witness witness, long word, long nowMs) {
+        return nowMs - startMs - (word & SENT_MS) > Deadlines.LONGEST_WAIT_MS && isOwed(witness, word);
+    }
+
+    private void noteMiss(Breach breach, String sensor, long seq, long word, String what, long nowMs) {
+        deadlines.noteMiss(
+                breach,
+                word & SENT_MS,
+                nowMs - startMs,
+                () -> "%s; %s at %s".formatted(describe(sensor, seq, word), what, Judge.moment(nowMs - startMs)));
     }
 
     private boolean isFair(Verdict verdict, long word, long timeMs, long sentMs, long nowMs) {

@@ -26,6 +26,7 @@ import java.util.function.ToLongFunction;
 /** Puts simulated coasts through a subject, in real time, while a judge listens. */
 public final class Trial implements AutoCloseable {
     private static final long TIDY_EVERY_S = 5;
+    private static final long PULSE_MS = 500;
     private static final long CURSOR_HELD_MS = 55_000;
     private static final long ANSWERS_DUE_MS = 75_000;
     private static final long UPDATES_DUE_MS = 30_000;
@@ -44,6 +45,8 @@ public final class Trial implements AutoCloseable {
     private final List<LiveSimulation> coasts = new ArrayList<>();
     private final AtomicLong unanswered = new AtomicLong();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledExecutorService pulse = Executors.newSingleThreadScheduledExecutor();
+    private long awakeAtMs;
 
     /** Sending starts at {@code startMs}, which should leave a few seconds for the subject's readers to connect. */
     public Trial(List<Scenario> scenarios, Subject subject, boolean scored, long startMs, InstantSource clock)
@@ -68,6 +71,8 @@ public final class Trial implements AutoCloseable {
         if (scored) {
             scenarios.forEach(scenario -> scorings.add(new Scoring(scenario, startOf.applyAsLong(scenario))));
         }
+        awakeAtMs = clock.millis();
+        var _ = pulse.scheduleWithFixedDelay(this::noteAwake, PULSE_MS, PULSE_MS, TimeUnit.MILLISECONDS);
         recorder = new Recorder(judge, clock, List.copyOf(scorings));
         subject.watch(recorder);
         for (int coast = 0; coast < scenarios.size(); coast++) {
@@ -146,6 +151,7 @@ public final class Trial implements AutoCloseable {
         if (judge.ask(_ -> tally.count(Verdict.SAVED)) == 0) {
             recorder.breach(Breach.NO_SERVICE, "nothing was saved");
         }
+        noteAwake();
         long lagMs = coasts.stream().mapToLong(LiveSimulation::worstLagMs).max().orElse(0);
         return judge.ask(judged -> new Report(
                 lengthMs,
@@ -161,6 +167,7 @@ public final class Trial implements AutoCloseable {
 
     @Override
     public void close() {
+        pulse.shutdownNow();
         timer.shutdownNow();
         coasts.forEach(LiveSimulation::close);
         scorings.forEach(Scoring::close);
@@ -202,6 +209,16 @@ public final class Trial implements AutoCloseable {
                             .finishedReading(Math.min(oldestMs, clock.millis() - STORED_AT_LEAST_MS))));
         } catch (IOException e) {
             recorder.breach(Breach.NO_SERVICE, "observations could not be read back: " + e.getMessage());
+        }
+    }
+
+    /** A pulse that is missed shows that this whole process stood still. */
+    private synchronized void noteAwake() {
+        long dueMs = awakeAtMs + PULSE_MS;
+        long nowMs = clock.millis();
+        awakeAtMs = nowMs;
+        if (nowMs - dueMs > PULSE_MS) {
+            judge.post(judged -> judged.stalled(dueMs, nowMs));
         }
     }
 

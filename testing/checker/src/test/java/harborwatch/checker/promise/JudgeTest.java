@@ -15,6 +15,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants each kind of fault in a short record, and expects that fault and no other. */
 class JudgeTest {
@@ -74,7 +76,42 @@ class JudgeTest {
         judge.tidy(nowMs);
         toBoth(update(TRACK, 1, Status.LIVE, 1, 1));
 
-        assertThat(verdict()).containsExactly(Breach.TOO_SLOW);
+        assertThat(verdict()).containsExactlyInAnyOrder(Breach.TOO_SLOW, Breach.OVERDUE);
+    }
+
+    @ParameterizedTest(name = "listed after {0} s, of which the checker stalled for {1}")
+    @CsvSource({"1800,0,true", "101,0,true", "99,0,false", "107,103,false", "1800,103,true"})
+    void catchesOneObservationOfAThousandThatIsMinutesLate(int lateS, int stalledS, boolean isCaught) {
+        long sentMs = nowMs;
+        send(0, 0, Verdict.SAVED);
+        for (int seq = 1; seq <= 1_000; seq++) {
+            send(seq, 0, Verdict.SAVED);
+            toBoth(update(TRACK, seq, Status.LIVE, 1, seq));
+        }
+        nowMs += lateS * 1_000L;
+        judge.tidy(nowMs);
+        toBoth(update(TRACK + 1, 1, Status.LIVE, 1, 0));
+        judge.stalled(sentMs, sentMs + stalledS * 1_000L);
+
+        assertThat(verdict()).isEqualTo(isCaught ? Set.of(Breach.OVERDUE) : Set.of());
+    }
+
+    @ParameterizedTest(name = "excused after {0} s, of which the checker stalled for {1}")
+    @CsvSource({"200,0,true", "101,0,true", "60,0,false", "160,103,false"})
+    void catchesAStreamThatSkippedAnObservationLongBeforeItLostItsPlace(int afterS, int stalledS, boolean isCaught) {
+        long sentMs = nowMs;
+        send(0, 0, Verdict.SAVED);
+        to(first, update(TRACK + 1, 1, Status.LIVE, 1, 0));
+        for (int seq = 1; seq <= afterS; seq++) {
+            nowMs += 1_000;
+            send(seq, 0, Verdict.SAVED);
+            toBoth(update(TRACK, seq, Status.LIVE, 1, seq));
+            judge.tidy(nowMs);
+        }
+        judge.excuse(second, nowMs);
+        judge.stalled(sentMs, sentMs + stalledS * 1_000L);
+
+        assertThat(verdict()).isEqualTo(isCaught ? Set.of(Breach.STREAMS_DIFFER) : Set.of());
     }
 
     @Test

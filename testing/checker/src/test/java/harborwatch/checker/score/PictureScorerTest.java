@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +75,17 @@ class PictureScorerTest {
         assertThat(score.spellsOverPromise()).isZero();
         assertThat(score.longestSpellS()).isEqualTo(10);
         assertThat(score.table()).containsPattern("longest spell.*MISSED");
+    }
+
+    /** The clones appear at 6 s, and the outage begins after {@code beforeS} of them. */
+    @ParameterizedTest(name = "{0} s before an outage of {1} s, and {2} s after it")
+    @CsvSource({"2,9,1", "5,20,5", "5,20,6", "1,30,10", "0,9,11", "11,9,0"})
+    void aSpellGoesOnAcrossAnOutageWhichAddsNothingToIt(int beforeS, int outageS, int afterS) {
+        Painter painter = cloning(beforeS + outageS + afterS, (id, _) -> List.of(new Drawn(id, 10)));
+        Score score = score(painter, second -> second < 6 + beforeS || second >= 6 + beforeS + outageS);
+
+        assertThat(score.longestSpellS()).isEqualTo(beforeS + afterS);
+        assertThat(score.spellsOverPromise()).isEqualTo(beforeS + afterS > 10 ? 10 : 0);
     }
 
     @Test
@@ -158,16 +170,24 @@ class PictureScorerTest {
     }
 
     private static Score withClones(int seconds, Cloner cloner) {
-        return score((object, second) -> {
+        return score(cloning(seconds, cloner));
+    }
+
+    private static Painter cloning(int seconds, Cloner cloner) {
+        return (object, second) -> {
             var drawn = new ArrayList<>(List.of(new Drawn(object, 0)));
             if (object % 50 == 25 && second >= 6 && second < 6 + seconds) {
                 drawn.addAll(cloner.clonesOf(object + CLONE, second));
             }
             return drawn;
-        });
+        };
     }
 
     private static Score score(Painter painter) {
+        return score(painter, _ -> true);
+    }
+
+    private static Score score(Painter painter, IntPredicate hasPicture) {
         var scorer = new PictureScorer(SCENARIO, START_MS);
         var packets = new ArrayList<Packet>();
         var live = new TreeSet<Long>();
@@ -175,7 +195,9 @@ class PictureScorerTest {
             packets.forEach(scorer::sent);
             paint(painter, truth, packets, live, scorer);
             packets.clear();
-            scorer.sample(truth);
+            if (hasPicture.test((int) (truth.timeMs() - START_MS) / 1000)) {
+                scorer.sample(truth);
+            }
         });
         return scorer.score();
     }
