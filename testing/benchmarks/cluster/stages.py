@@ -20,24 +20,32 @@ PROFILER_VERSION = "4.6"
 PARTS = [
     ("Collector, compilers, timers", "compilers", r"^\[C[12] Compiler"),
     ("Collector, compilers, timers", "collector", r"^\[(GC Thread|G1 |VM Thread)"),
-    ("Tracker", "tracker", r"tracking/Tracker\."),
-    ("History, the table, checkpoints", "checkpoints", r"\.checkpoint;|[cC]heckpointIfDue|Checkpoint"),
-    ("History, the table, checkpoints", "history", r"ShardHistory\.onCommit|history/(ShardReader|Recording)"),
+    ("Tracker", "tracker", r"harborwatch/tracking/"),
+    ("Encoding, alerts and readers", "alerts", r"harborwatch/alerts/|picture/alerts/"),
+    ("History, the table, checkpoints", "checkpoints", r"\.(checkpoint|capture)[; ]|[cC]heckpointIfDue|Checkpoint"),
+    # History wraps a shard's whole machine.
+    ("History, the table, checkpoints", "history", r"harborwatch/history/(?!.*harborwatch/stream/(?!commit/))"),
     ("History, the table, checkpoints", "table", r"CommittedTracks\.|TrackChanges|Summariser|PromiseWatch"),
-    ("History, the table, checkpoints", "RocksDB", r"^\[rocksdb"),
-    ("Encoding, and the stream", "observations", r"SegmentEncoder\."),
-    ("Encoding, and the stream", "record", r"Composer\.encode"),
-    ("Encoding, and the stream", "views", r"^\[views|picture/view/"),
-    ("Encoding, and the stream", "stream", r"^\[updates|harborwatch/picture/"),
-    ("HTTP, parsing, routing, admission", "admission", r"Composer\.admit|IdSet\."),
+    ("History, the table, checkpoints", "saved ids", r"CommittedIds\.|ShardState\.apply"),
+    ("History, the table, checkpoints", "RocksDB", r"^\[rocksdb|rocksdb::"),
+    ("Encoding, alerts and readers", "encoding", r"SegmentEncoder\.|Composer\.encode"),
+    ("Encoding, alerts and readers", "views", r"^\[views|picture/view/"),
+    ("Encoding, alerts and readers", "stream", r"^\[updates|harborwatch/picture/"),
+    ("HTTP, parsing, routing, admission", "admission", r"Composer\.admit|IdSet\.|Intake\.|Admission\."),
     ("HTTP, parsing, routing, admission", "parsing", r"JsonBody\.|BinaryBody\.|ObservationLines"),
     ("HTTP, parsing, routing, admission", "routing", r"Router\.submit"),
     ("HTTP, parsing, routing, admission", "HTTP", r"^\[vert"),
-    ("Logs, peers and hand-overs", "shards' threads", r"^\[log-\d+-machine"),
+    ("Logs, peers and hand-overs", "shards' threads", r"^\[log--?\d+-machine"),
     ("Logs, peers and hand-overs", "disk", r"storage/disk/"),
     ("Logs, peers and hand-overs", "logs and links", r"^\[(log|peers|.*@group|JvmPause)"),
     ("Collector, compilers, timers", "timers, gossip", r""),
 ]
+PATTERNS = [re.compile(pattern) for _, _, pattern in PARTS]
+
+
+def part_of(stack: str) -> tuple[str, str]:
+    """Its stage, and its part of that."""
+    return next(PARTS[index][:2] for index, pattern in enumerate(PATTERNS) if pattern.search(stack))
 
 
 def profiler(into: Path) -> str:
@@ -66,8 +74,10 @@ def print_stages(cluster: Cluster, seconds: float, stacks_to: Path | None = None
         stacks_to.write_text("\n".join(stacks))
     samples: dict[str, collections.Counter[str]] = collections.defaultdict(collections.Counter)
     for line in stacks:
-        stage, part, _ = next(rule for rule in PARTS if re.search(rule[2], line))
+        stage, part = part_of(line)
         samples[stage][part] += int(line.rsplit(" ", 1)[1])
+    if not samples["Tracker"]:
+        raise SystemExit("no sample was the tracker's, so the patterns in stages.py are out of date")
     scale = ns_each / sum(parts.total() for parts in samples.values())
     print(f"{'ns an observation, under the profiler':40}{ns_each:6.0f}")
     for stage, parts in sorted(samples.items(), key=lambda item: -item[1].total()):

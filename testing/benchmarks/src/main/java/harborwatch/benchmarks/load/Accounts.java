@@ -4,14 +4,19 @@ import harborwatch.checker.promise.Latency;
 import harborwatch.checker.promise.ScreenWaits;
 import harborwatch.checker.run.Screen;
 import harborwatch.client.ViewListener;
-import harborwatch.model.Lineage;
 import harborwatch.model.Observations;
-import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,9 @@ final class Accounts {
     /** Of the reports, for their latency. A prime, so that it falls in with no sensor's rhythm. */
     private static final int TIMED_ONE_IN = 13;
 
+    /** A report that is younger when it is due leaves the cluster its 3 s, so it counts as timely whatever the answer. */
+    private static final long SURELY_TIMELY_MS = 27_000;
+
     // A report that is sent twice keeps the higher of its answers.
     private static final byte UNTIMELY = 1;
     private static final byte REFUSED = 2;
@@ -28,18 +36,41 @@ final class Accounts {
     private static final byte SAVED = 4;
 
     /**
-     * The first two count the reports that were due in some seconds, and the others the whole run.
+     * The first three count the reports that were due in some seconds, and the others the whole run.
      *
+     * @param refused timely, and not saved or saved only after a refusal
      * @param lost saved, and never seen
      * @param phantoms seen twice, or though they were refused
      */
-    record Totals(long timely, long saved, long lost, long phantoms) {}
+    record Totals(long timely, long saved, long refused, long lost, long phantoms) {}
+
+    /** The lineage of the updates that one cursor covers. */
+    final class Batch {
+        private final List<Account> sensors = new ArrayList<>();
+        private final LongArrayList numbers = new LongArrayList();
+
+        void add(String sensor, long seq, long track, long version, int shard) {
+            sensors.add(accountOf(sensor));
+            numbers.add(seq);
+            numbers.add(track);
+            numbers.add(version);
+            numbers.add(shard);
+        }
+
+        void clear() {
+            sensors.clear();
+            numbers.clear();
+        }
+    }
 
     /** One sensor on one coast, by slot. */
     private static final class Account {
         final Tape.Sensor sensor;
         final byte[] answers;
         final byte[] timesSeen;
+        final BitSet wasRefused = new BitSet();
+        /** Of the timed reports that have had nothing but refusals. */
+        final Int2IntOpenHashMap resentAtMs = new Int2IntOpenHashMap();
 
         Account(Tape.Sensor sensor) {
             this.sensor = sensor;
@@ -48,9 +79,17 @@ final class Accounts {
         }
     }
 
+    /** From a report's first send. */
     final Latency stream = new Latency();
+    /** From its first attempt that was not refused, as the third promise counts. */
+    final Latency accepted = new Latency();
+    /** From its first send until the sender knew that it was saved. */
+    final Latency acknowledged = new Latency();
+
+    final SortedMap<Integer, Latency> streamByShard = new TreeMap<>();
     final ScreenWaits screens = new ScreenWaits();
     private final Map<String, Account> bySensor = new HashMap<>();
+    private volatile long startMs;
 
     Accounts(Tape tape, int coasts) {
         for (int coast = 0; coast < coasts; coast++) {
@@ -60,38 +99,76 @@ final class Accounts {
         }
     }
 
+    void startAt(long timeMs) {
+        startMs = timeMs;
+    }
+
     /** The rows are of one sensor. A null verdict is an unknown outcome. */
     void answered(Observations rows, IntFunction<@Nullable Verdict> verdicts) {
+        long answeredMs = System.currentTimeMillis() - startMs;
         Account account = accountOf(rows.sensor[0]);
         synchronized (account) {
             for (int row = 0; row < rows.size(); row++) {
+                int slot = Tape.slotOf(rows.seq[row]);
+                long dueMs = account.sensor.firstDueMs(slot);
+                long ageMs = startMs + dueMs - rows.time[row];
                 byte answer = switch (verdicts.apply(row)) {
                     case null -> UNKNOWN;
                     case SAVED -> SAVED;
-                    case LATE, FUTURE -> UNTIMELY;
+                    case LATE -> ageMs < SURELY_TIMELY_MS ? REFUSED : UNTIMELY;
+                    case FUTURE -> ageMs >= 0 ? REFUSED : UNTIMELY;
                     default -> REFUSED;
                 };
-                int slot = Tape.slotOf(rows.seq[row]);
+                if (answer == SAVED && account.answers[slot] != SAVED && slot % TIMED_ONE_IN == 0) {
+                    synchronized (acknowledged) {
+                        acknowledged.record(dueMs, answeredMs, false);
+                    }
+                }
                 account.answers[slot] = (byte) Math.max(account.answers[slot], answer);
             }
         }
     }
 
-    /** Times count from the start. */
-    synchronized void seen(TrackRows tracks, Lineage lineage, long seenMs) {
-        for (int entry = 0; entry < lineage.size(); entry++) {
-            Account account = accountOf(lineage.sensor(entry));
-            int slot = Tape.slotOf(lineage.seq(entry));
-            long dueMs = account.sensor.firstDueMs(slot);
-            account.timesSeen[slot]++;
-            if (slot % TIMED_ONE_IN == 0) {
-                stream.record(dueMs, seenMs, false);
+    /** The rows of a packet that was due at {@code dueMs} will be sent again. That a repeat was refused does not count. */
+    void refused(Observations rows, long dueMs, long resendAtMs) {
+        Account account = accountOf(rows.sensor[0]);
+        synchronized (account) {
+            for (int row = 0; row < rows.size(); row++) {
+                int slot = Tape.slotOf(rows.seq[row]);
+                if (account.sensor.firstDueMs(slot) >= dueMs) {
+                    account.wasRefused.set(slot);
+                    if (slot % TIMED_ONE_IN == 0) {
+                        account.resentAtMs.put(slot, (int) (resendAtMs - startMs));
+                    }
+                }
             }
-            screens.onApplied(tracks.id(lineage.trackRow(entry)), tracks.version(lineage.trackRow(entry)), dueMs);
         }
     }
 
-    synchronized ViewListener newScreen(boolean isWholeCoast, long startMs) {
+    void seen(Batch batch) {
+        long seenMs = System.currentTimeMillis() - startMs;
+        synchronized (this) {
+            for (int entry = 0; entry < batch.sensors.size(); entry++) {
+                Account account = batch.sensors.get(entry);
+                int at = 4 * entry;
+                int slot = Tape.slotOf(batch.numbers.getLong(at));
+                long dueMs = account.sensor.firstDueMs(slot);
+                account.timesSeen[slot]++;
+                if (slot % TIMED_ONE_IN == 0) {
+                    stream.record(dueMs, seenMs, false);
+                    streamByShard
+                            .computeIfAbsent((int) batch.numbers.getLong(at + 3), _ -> new Latency())
+                            .record(dueMs, seenMs, false);
+                    synchronized (account) {
+                        accepted.record(account.resentAtMs.getOrDefault(slot, (int) dueMs), seenMs, false);
+                    }
+                }
+                screens.onApplied(batch.numbers.getLong(at + 1), batch.numbers.getLong(at + 2), dueMs);
+            }
+        }
+    }
+
+    synchronized ViewListener newScreen(boolean isWholeCoast) {
         screens.addScreen(isWholeCoast);
         return new Screen(InstantSource.system(), (changes, bytes, nowMs) -> {
             synchronized (this) {
@@ -108,6 +185,7 @@ final class Accounts {
     synchronized Totals totals(IntPredicate seconds) {
         long timely = 0;
         long saved = 0;
+        long refused = 0;
         long lost = 0;
         long phantoms = 0;
         for (Account account : bySensor.values()) {
@@ -119,13 +197,14 @@ final class Accounts {
                     if (dueMs > 0 && answer != UNTIMELY && seconds.test((int) (dueMs / 1000))) {
                         timely++;
                         saved += answer == SAVED ? 1 : 0;
+                        refused += answer != SAVED || account.wasRefused.get(slot) ? 1 : 0;
                     }
                     lost += answer == SAVED && timesSeen == 0 ? 1 : 0;
                     phantoms += timesSeen > (answer == UNTIMELY || answer == REFUSED ? 0 : 1) ? 1 : 0;
                 }
             }
         }
-        return new Totals(timely, saved, lost, phantoms);
+        return new Totals(timely, saved, refused, lost, phantoms);
     }
 
     private Account accountOf(String sensor) {

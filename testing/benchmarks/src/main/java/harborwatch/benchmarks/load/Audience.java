@@ -1,22 +1,19 @@
 package harborwatch.benchmarks.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Officers;
+import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
 import harborwatch.model.Bbox;
-import harborwatch.model.UpdateFrame;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** The readers: one update stream, and the officers. Decoding a view costs more than making it, so only some are decoded and timed. */
@@ -25,18 +22,21 @@ final class Audience implements AutoCloseable {
     private static final int TIMED_ONE_IN = 11;
 
     private static final int OFFICERS_PER_CLIENT = 100;
-    private static final String UPDATES = "/v1/updates?lineage=true&format=binary&version=" + UpdateFrame.COMPACT;
-    private static final Duration STREAM_PATIENCE = Duration.ofMillis(600);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private final Deque<Runnable> closers = new ArrayDeque<>();
+    /** When each of the screens that are not decoded last got anything. */
+    private final List<AtomicLong> servedAtMs = new ArrayList<>();
+
     private volatile boolean closed;
 
-    Audience(Access access, Accounts accounts, List<Bbox> officers, long startMs) throws IOException {
+    Audience(Access access, Accounts accounts, Format streamFormat, List<Bbox> officers) throws IOException {
         List<HarborClient> fromEachNode = IntStream.range(0, access.nodes().size())
                 .mapToObj(node -> connect(access, node))
                 .toList();
-        Thread.ofPlatform().name("updates").daemon().start(() -> follow(fromEachNode, accounts, startMs));
+        var updates = new UpdateFollower(fromEachNode, streamFormat, accounts);
+        closers.push(updates::close);
+        Thread.ofPlatform().name("updates").daemon().start(updates);
         int nodes = access.nodes().size();
         List<HarborClient> clients = IntStream.range(
                         0, nodes * Math.ceilDiv(officers.size(), nodes * OFFICERS_PER_CLIENT))
@@ -46,13 +46,20 @@ final class Audience implements AutoCloseable {
             HarborClient client = clients.get(officer % clients.size());
             Bbox box = officers.get(officer);
             if (officer % TIMED_ONE_IN == 0) {
-                closers.push(client.view(box, accounts.newScreen(Officers.watchesWholeCoast(officer), startMs))::close);
+                closers.push(client.view(box, accounts.newScreen(Officers.watchesWholeCoast(officer)))::close);
             } else {
                 // As the console asks at that scale. Releases before 0.11.0 ignore it.
                 String query = "bbox=" + box.text() + "&coarse=" + Officers.watchesWholeCoast(officer);
-                Thread.startVirtualThread(() -> drain(client, query));
+                servedAtMs.add(new AtomicLong());
+                AtomicLong itsServedAtMs = servedAtMs.getLast();
+                Thread.startVirtualThread(() -> drain(client, query, itsServedAtMs));
             }
         }
+    }
+
+    /** A cluster that does not serve its screens would seem cheap. */
+    long screensUnservedSince(long timeMs) {
+        return servedAtMs.stream().filter(served -> served.get() < timeMs).count();
     }
 
     @Override
@@ -67,33 +74,13 @@ final class Audience implements AutoCloseable {
         return client;
     }
 
-    /** The Java client's own reader asks for a form that 0.9.0 lacks. */
-    private void follow(List<HarborClient> clients, Accounts accounts, long startMs) {
-        String after = "";
-        for (int attempt = 0; !closed; attempt++) {
-            var batch = new ArrayList<UpdateFrame.Updates>();
-            try (InputStream stream = clients.get(attempt % clients.size()).open(UPDATES + after, STREAM_PATIENCE)) {
-                while (!closed) {
-                    switch (UpdateFrame.read(stream)) {
-                        case UpdateFrame.Updates updates -> batch.add(updates);
-                        case UpdateFrame.Cursor cursor -> {
-                            long seenMs = System.currentTimeMillis() - startMs;
-                            batch.forEach(updates -> accounts.seen(updates.tracks(), updates.lineage(), seenMs));
-                            batch.clear();
-                            after = "&after=" + URLEncoder.encode(cursor.text(), UTF_8);
-                        }
-                    }
-                }
-            } catch (IOException nodeIsAway) {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-            }
-        }
-    }
-
-    private void drain(HarborClient client, String query) {
+    private void drain(HarborClient client, String query, AtomicLong itsServedAtMs) {
+        byte[] buffer = new byte[1 << 14];
         while (!closed) {
             try (InputStream view = client.open("/v1/view?format=binary&unconfirmed=true&" + query, PATIENCE)) {
-                view.transferTo(OutputStream.nullOutputStream());
+                while (view.read(buffer) >= 0) {
+                    itsServedAtMs.set(System.currentTimeMillis());
+                }
             } catch (IOException nodeIsAway) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
             }

@@ -1,6 +1,7 @@
 package harborwatch.benchmarks.load;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Officers;
@@ -14,20 +15,28 @@ import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Offers a new cluster a load that was made ahead of time, accounts for every report, and ends with one line of figures. */
 @Command(
@@ -35,11 +44,12 @@ import picocli.CommandLine.Option;
         mixinStandardHelpOptions = true,
         sortOptions = false,
         description =
-                "Exits with 1 if a report was lost or applied twice, or if the load could not be offered in time.")
+                "Exits with 1 if a report was lost or applied twice, if a node died, or if the load could not be offered in time.")
 public final class Load implements Callable<Integer> {
     private static final long LEAD_MS = 4_000;
     private static final long DRAIN_MS = 30_000;
     private static final long MOST_SENDER_LAG_MS = 1_000;
+    private static final long SCREENS_SERVED_WITHIN_MS = 20_000;
 
     @Mixin
     private Nodes.Options cluster = new Nodes.Options();
@@ -58,6 +68,14 @@ public final class Load implements Callable<Integer> {
 
     @Option(names = "--format", description = "Of what is sent: binary or json.")
     private Format format = Format.BINARY;
+
+    @Option(
+            names = "--plain",
+            description = "Each sensor posts its own JSON and resends it, and the stream is read in JSON.")
+    private boolean isPlain;
+
+    @Option(names = "--insist", description = "Plain sensors also resend single lines that were refused for overload, each second.")
+    private boolean insists;
 
     @Option(names = "--officers", description = "In all. Default: none.")
     private int officers;
@@ -79,8 +97,16 @@ public final class Load implements Callable<Integer> {
     @Option(names = "--lose-site-at", description = "The second in which the first site falls silent.")
     private int lossAtS = -1;
 
-    @Option(names = "--return-site-at", description = "The second in which its nodes are started again.")
+    @Option(names = "--kill-at", description = "The second in which the first node is killed.")
+    private int killAtS = -1;
+
+    @Option(
+            names = {"--return-at", "--return-site-at"},
+            description = "The second in which those nodes are started again.")
     private int returnAtS = -1;
+
+    @Option(names = "--bursts", description = "The share of the time for which all nodes are stopped, in short bursts.")
+    private double burstShare;
 
     @Option(names = "--double-at", description = "The second in which as many nodes again are added.")
     private int doubleAtS = -1;
@@ -91,6 +117,13 @@ public final class Load implements Callable<Integer> {
     @Option(names = "--logs", description = "A folder to keep the nodes' logs in.")
     private @Nullable Path logs;
 
+    @Option(
+            names = "--spans",
+            split = ",",
+            description = "Seconds that end spans, for each of which latencies are printed in JSON.")
+    private List<Integer> spanEndsS = new ArrayList<>();
+
+    private final Queue<String> failures = new ConcurrentLinkedQueue<>();
     private final LongAccumulator senderLagMs = new LongAccumulator(Math::max, 0);
     private final AtomicLong unanswered = new AtomicLong();
 
@@ -102,42 +135,97 @@ public final class Load implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
         Preconditions.checkArgument(
                 coasts >= 1 && coasts <= Tape.MOST_COASTS, "--coasts must be from 1 to %s", Tape.MOST_COASTS);
+        Preconditions.checkArgument(burstShare >= 0 && burstShare < 1, "--bursts must be from 0 to under 1");
+        Preconditions.checkArgument(
+                windowS >= 10
+                        && IntStream.of(killAtS, lossAtS, returnAtS, doubleAtS).allMatch(at -> at < warmS + windowS),
+                "--window must be at least 10, and no event may come after its end");
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            failure.printStackTrace();
+            failures.add("the benchmark's own thread " + thread.getName() + " failed: " + failure);
+        });
         Scenario named = Scenarios.named(scenarioName, objects).withSeed(seed).withRate(rate);
         Scenario scenario = named.with(named.storms().firstEndingAt(flushAtS * 1000L));
         var tape = new Tape(scenario, warmS + windowS);
         var accounts = new Accounts(tape, coasts);
+        if (isPlain) {
+            PlainSensors.rehearse(tape);
+        }
         // Or the first collections under load would copy the tape, and their pauses count as the cluster's.
         System.gc();
         try (var nodes = new Nodes(cluster)) {
-            long foundedAtMs = System.currentTimeMillis();
             Access access = nodes.found();
-            System.out.println("Ready after " + (System.currentTimeMillis() - foundedAtMs) + " ms");
             long startMs = System.currentTimeMillis() + LEAD_MS;
             System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
+            accounts.startAt(startMs);
             Costs costs;
-            try (var _ = new Audience(access, accounts, boxes(scenario), startMs)) {
+            try (var audience = new Audience(access, accounts, isPlain ? Format.JSON : Format.BINARY, boxes(scenario));
+                    var sensors = new PlainSensors(access, insists)) {
                 for (int coast : IntStream.range(0, coasts).toArray()) {
-                    Sender sender = access.clientFrom(coast).sender(format);
+                    Sending sending = isPlain
+                            ? plainly(sensors, accounts)
+                            : through(access.clientFrom(coast).sender(format), accounts);
                     Thread.ofPlatform()
                             .name("coast-" + coast)
                             .daemon()
-                            .start(() -> play(tape, coast, startMs, sender, accounts));
+                            .start(() -> play(tape, coast, startMs, sending));
                 }
-                costs = conduct(nodes, accounts, startMs);
-                drain(accounts);
+                costs = conduct(nodes, access, accounts, startMs, sensors);
+                long unserved = audience.screensUnservedSince(
+                        startMs + (warmS + windowS) * 1000L - Math.min(SCREENS_SERVED_WITHIN_MS, windowS * 1000L));
+                failIf(unserved > 0, unserved + " screens got nothing in the last seconds");
             }
             if (logs != null) {
                 nodes.copyLogsTo(logs);
             }
-            return report(accounts, costs) ? 0 : 1;
+            failures.addAll(nodes.deaths());
+            if (failures.isEmpty()) {
+                nodes.awaitReady();
+            }
+            report(accounts, costs);
+            failures.stream().distinct().forEach(failure -> System.out.println("FAILED: " + failure));
+            return failures.isEmpty() ? 0 : 1;
         }
     }
 
-    /** What the measured seconds took. */
-    private record Costs(NodeUsage nodes, double ownCores, double siteMbitPerS) {}
+    /**
+     * What the measured seconds took. The last three are of the whole run.
+     *
+     * @param stolenS of the nodes' cores, by a virtual machine's host
+     * @param foreignS of those cores, by other programs
+     */
+    private record Costs(
+            NodeUsage nodes,
+            double ownCores,
+            double siteMbitPerS,
+            double stolenS,
+            double foreignS,
+            long unansweredAttempts) {}
+
+    private interface Sending {
+        /** Returns at once. It calls {@code onLeaving} as it takes up the packet, and {@code onSettled} when it is done. */
+        void send(Observations rows, long dueMs, Runnable onLeaving, Runnable onSettled);
+    }
+
+    private static Sending through(Sender sender, Accounts accounts) {
+        return (rows, _, onLeaving, onSettled) -> {
+            onLeaving.run();
+            var _ = sender.send(rows)
+                    .thenAccept(receipt -> accounts.answered(rows, receipt::verdict))
+                    .thenRun(onSettled);
+        };
+    }
+
+    private static Sending plainly(PlainSensors sensors, Accounts accounts) {
+        return (packet, dueMs, onLeaving, onSettled) -> Thread.startVirtualThread(() -> {
+            onLeaving.run();
+            sensors.send(packet, accounts::answered, (rows, resendAtMs) -> accounts.refused(rows, dueMs, resendAtMs));
+            onSettled.run();
+        });
+    }
 
     private List<Bbox> boxes(Scenario scenario) {
         List<Bbox> onFirst = Officers.boxes(List.of(scenario), officers);
@@ -147,22 +235,23 @@ public final class Load implements Callable<Integer> {
     }
 
     /** An open loop: latency counts from when a packet was due, whatever held it up. */
-    private void play(Tape tape, int coast, long startMs, Sender sender, Accounts accounts) {
+    private void play(Tape tape, int coast, long startMs, Sending sending) {
         for (Tape.Entry entry : tape.entries) {
             Observations rows = Tape.play(entry, coast, startMs);
             sleepUntil(startMs + entry.dueMs);
-            if (entry.dueMs >= warmS * 1000L) {
-                senderLagMs.accumulate(System.currentTimeMillis() - startMs - entry.dueMs);
-            }
             unanswered.incrementAndGet();
-            var _ = sender.send(rows)
-                    .thenAccept(receipt -> accounts.answered(rows, receipt::verdict))
-                    .thenRun(unanswered::decrementAndGet);
+            Runnable noteLag = () -> senderLagMs.accumulate(
+                    entry.dueMs < warmS * 1000L ? 0 : System.currentTimeMillis() - startMs - entry.dueMs);
+            sending.send(rows, entry.dueMs, noteLag, unanswered::decrementAndGet);
         }
     }
 
-    private Costs conduct(Nodes nodes, Accounts accounts, long startMs) throws IOException, InterruptedException {
-        try (var usage = new NodeUsage(nodes.folder, () -> System.currentTimeMillis() - startMs)) {
+    private Costs conduct(Nodes nodes, Access access, Accounts accounts, long startMs, PlainSensors sensors)
+            throws IOException, InterruptedException {
+        try (var usage = new NodeUsage(nodes.folder, () -> System.currentTimeMillis() - startMs);
+                var _ = new Bursts(nodes, burstShare, seed)) {
+            HostCpu hostBefore = HostCpu.read(nodes.cores());
+            double nodesBeforeS = usage.cpuSeconds();
             long ownCpuBeforeMs = 0;
             for (int second = 0; second <= warmS + windowS; second++) {
                 sleepUntil(startMs + second * 1000L);
@@ -173,18 +262,25 @@ public final class Load implements Callable<Integer> {
                 if (second == lossAtS) {
                     nodes.loseSite();
                 }
+                if (second == killAtS) {
+                    // A dead process's time can no longer be read.
+                    var _ = usage.cpuSeconds();
+                    nodes.killFirst();
+                }
                 if (second == doubleAtS) {
                     nodes.add(cluster.count);
                 }
                 if (second == returnAtS) {
-                    nodes.returnSite();
+                    nodes.bringBack(access);
                 }
                 accounts.countScreensUpTo(second * 1000L);
             }
-            return new Costs(
-                    usage,
-                    (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS,
-                    nodes.bytesBetweenSites.sum() * 8e-6 / windowS);
+            double ownCores = (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS;
+            double siteMbitPerS = nodes.bytesBetweenSites.sum() * 8e-6 / windowS;
+            drain(accounts);
+            HostCpu host = HostCpu.read(nodes.cores()).since(hostBefore);
+            double foreignS = Math.max(0, host.busyS() - (usage.cpuSeconds() - nodesBeforeS));
+            return new Costs(usage, ownCores, siteMbitPerS, host.stolenS(), foreignS, sensors.unansweredAttempts.sum());
         }
     }
 
@@ -197,8 +293,7 @@ public final class Load implements Callable<Integer> {
         accounts.countScreensUpTo(Long.MAX_VALUE);
     }
 
-    /** Returns whether the run counts. */
-    private boolean report(Accounts accounts, Costs costs) {
+    private void report(Accounts accounts, Costs costs) {
         Latency screens = accounts.screens.local.latency();
         System.out.println("second   saved/s  unsaved %  cores  p99 ms  to a screen");
         for (int from = 0; from < warmS + windowS; from += rowS) {
@@ -215,13 +310,15 @@ public final class Load implements Callable<Integer> {
                     p99(accounts.stream, seconds),
                     p99(screens, seconds));
         }
+        printSpans(accounts);
         IntPredicate measured = between(warmS, warmS + windowS);
         Accounts.Totals totals = accounts.totals(measured);
         double cores = costs.nodes.cores(warmS * 1000L, (warmS + windowS) * 1000L);
         System.out.printf(
                 Locale.ROOT,
                 "saved/s=%d unsaved=%.2f%% cores=%.2f ns=%.0f p99=%d worst10s=%d screen_p99=%d screen_worst10s=%d"
-                        + " site_mbit=%.0f lost=%d phantoms=%d sender_lag=%d own_cores=%.1f%n",
+                        + " site_mbit=%.0f lost=%d phantoms=%d sender_lag=%d own_cores=%.1f"
+                        + " refused=%.2f%% accepted_worst10s=%d unanswered=%d per_cpu_second=%.0f stolen_s=%.1f foreign_s=%.1f seconds=%d%n",
                 totals.saved() / windowS,
                 unsavedPercent(totals),
                 cores,
@@ -234,8 +331,51 @@ public final class Load implements Callable<Integer> {
                 totals.lost(),
                 totals.phantoms(),
                 senderLagMs.get(),
-                costs.ownCores);
-        return totals.saved() > 0 && totals.lost() + totals.phantoms() == 0 && senderLagMs.get() <= MOST_SENDER_LAG_MS;
+                costs.ownCores,
+                100.0 * totals.refused() / totals.timely(),
+                accounts.accepted.worstWindowP99(second -> second >= warmS),
+                costs.unansweredAttempts,
+                accounts.totals(_ -> true).saved() / costs.nodes.cpuSeconds(),
+                costs.stolenS,
+                costs.foreignS,
+                warmS + windowS);
+        failIf(totals.saved() == 0, "nothing was saved");
+        failIf(totals.lost() > 0, totals.lost() + " saved reports were LOST, or not published within 30 s of the end");
+        failIf(totals.phantoms() > 0, totals.phantoms() + " reports were DOUBLED, or applied though refused");
+        failIf(!(cores > 0), "the nodes' CPU could not be read");
+        failIf(officers > 0 && screens.during(measured).getTotalCount() == 0, "no report reached a timed screen");
+        // The load's lateness counts as latency, so it hides nothing of a cluster that is ten times as late.
+        failIf(senderLagMs.get() > Math.max(MOST_SENDER_LAG_MS, accounts.stream.worstWindowP99(measured) / 10), "the load was offered up to " + senderLagMs + " ms late");
+    }
+
+    private void printSpans(Accounts accounts) {
+        int from = 0;
+        for (int to : spanEndsS) {
+            IntPredicate seconds = between(from, to);
+            Accounts.Totals totals = accounts.totals(seconds);
+            var span = new LinkedHashMap<String, Object>(Map.of("from", from, "to", to, "totals", totals));
+            span.put("acknowledged", percentiles(accounts.acknowledged, seconds));
+            span.put("stream", percentiles(accounts.stream, seconds));
+            span.put("screen", percentiles(accounts.screens.local.latency(), seconds));
+            span.put("shards", Maps.transformValues(accounts.streamByShard, shard -> percentiles(shard, seconds)));
+            System.out.println(JsonMapper.shared().writeValueAsString(span));
+            from = to;
+        }
+    }
+
+    private static Map<String, Long> percentiles(Latency latency, IntPredicate seconds) {
+        Histogram histogram = latency.during(seconds);
+        return Map.of(
+                "count", histogram.getTotalCount(),
+                "p50", histogram.getValueAtPercentile(50),
+                "p90", histogram.getValueAtPercentile(90),
+                "p99", histogram.getValueAtPercentile(99));
+    }
+
+    private void failIf(boolean isSo, String failure) {
+        if (isSo) {
+            failures.add(failure);
+        }
     }
 
     private static IntPredicate between(int from, int to) {

@@ -1,5 +1,7 @@
 package harborwatch.benchmarks.load;
 
+import com.google.common.util.concurrent.Futures;
+import harborwatch.checker.fault.Cores;
 import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Line;
 import harborwatch.client.HarborClient;
@@ -8,18 +10,23 @@ import harborwatch.storage.LogServer;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -60,10 +67,18 @@ final class Nodes implements Closeable {
     final LongAdder bytesBetweenSites = new LongAdder();
     private final Options options;
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, Future<Boolean>> gotReady = new HashMap<>();
     private final List<FarLink> links = new ArrayList<>();
+    /** Killed or frozen on purpose. */
+    private final Set<Integer> away = ConcurrentHashMap.newKeySet();
+
+    /** One shell sends all signals, since starting one for each would take as long as a short burst. */
+    private final PrintStream shell;
 
     Nodes(Options options) throws IOException {
         this.options = options;
+        Process sh = new ProcessBuilder("sh").redirectError(Redirect.DISCARD).start();
+        shell = new PrintStream(sh.getOutputStream(), true, StandardCharsets.UTF_8);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> processes.values().forEach(Process::destroyForcibly)));
     }
 
@@ -92,9 +107,8 @@ final class Nodes implements Closeable {
                 urls,
                 Files.readString(folder.resolve("admin.token")).strip(),
                 HarborClient.trusting(folder.resolve("ca.pem")));
-        for (int node : all()) {
-            awaitReady(access, node);
-        }
+        all().forEach(node -> watchStart(access, node));
+        awaitReady();
         return access;
     }
 
@@ -107,18 +121,57 @@ final class Nodes implements Closeable {
     }
 
     /** The first site falls silent, and closes no connection. */
-    void loseSite() throws IOException, InterruptedException {
-        for (int node : firstSite()) {
-            run(List.of("sh", "-c", "kill -STOP " + process(node).pid()));
+    synchronized void loseSite() {
+        away.addAll(firstSite());
+        firstSite().forEach(node -> signal("STOP", node));
+    }
+
+    /** It is the one that the update stream is read from. */
+    void killFirst() {
+        away.add(1);
+        process(1).destroyForcibly();
+    }
+
+    /** Starts new processes for the nodes that were killed or lost. */
+    void bringBack(Access access) throws IOException, InterruptedException {
+        for (int node : Set.copyOf(away)) {
+            process(node).destroyForcibly().waitFor();
+            start(node);
+            away.remove(node);
+            watchStart(access, node);
         }
     }
 
-    /** With new processes. */
-    void returnSite() throws IOException, InterruptedException {
-        for (int node : firstSite()) {
-            process(node).destroyForcibly().waitFor();
-            start(node);
+    /** To all that have not been killed or lost. */
+    synchronized void signalAwake(String signal) {
+        processes.keySet().stream().filter(node -> !away.contains(node)).forEach(node -> signal(signal, node));
+    }
+
+    /** The last words of each node that has ended by itself. */
+    List<String> deaths() throws IOException {
+        var deaths = new ArrayList<String>();
+        for (int node : processes.keySet()) {
+            if (!away.contains(node) && !process(node).isAlive()) {
+                List<String> log = Files.readAllLines(logOf(node));
+                deaths.add("node " + node + " died with status " + process(node).exitValue()
+                        + (log.isEmpty() ? "" : " after: " + log.getLast()));
+            }
         }
+        return deaths;
+    }
+
+    /** Throws unless all that were started get ready. */
+    void awaitReady() throws IOException {
+        for (int node : all()) {
+            if (!Futures.getUnchecked(Objects.requireNonNull(gotReady.get(node)))) {
+                throw new IOException("node " + node + " did not get ready:\n" + Files.readString(logOf(node)));
+            }
+        }
+    }
+
+    /** Those that any node may run on. */
+    Set<Integer> cores() throws IOException {
+        return Set.copyOf(options.cores.isEmpty() ? Cores.allowed() : Cores.parse(String.join(",", options.cores)));
     }
 
     void copyLogsTo(Path target) throws IOException {
@@ -138,7 +191,12 @@ final class Nodes implements Closeable {
         for (FarLink link : links) {
             link.close();
         }
+        shell.close();
         DurableFiles.delete(folder);
+    }
+
+    private void signal(String signal, int node) {
+        shell.println("kill -" + signal + " " + process(node).pid());
     }
 
     private void dialFarNodesThroughLinks(int node) throws IOException {
@@ -164,18 +222,26 @@ final class Nodes implements Closeable {
                 builder.redirectOutput(Redirect.appendTo(logOf(node).toFile())).start());
     }
 
-    private void awaitReady(Access access, int node) throws IOException, InterruptedException {
-        Instant deadline = Instant.now().plusSeconds(READY_WITHIN_S);
+    private void watchStart(Access access, int node) {
+        var watch = new FutureTask<>(() -> isReadyInTime(access, node));
+        gotReady.put(node, watch);
+        Thread.startVirtualThread(watch);
+    }
+
+    private boolean isReadyInTime(Access access, int node) throws InterruptedException {
+        long startMs = System.currentTimeMillis();
         try (var line = new Line(access, node - 1)) {
-            while (process(node).isAlive() && Instant.now().isBefore(deadline)) {
+            while (process(node).isAlive() && System.currentTimeMillis() < startMs + READY_WITHIN_S * 1_000) {
                 try (var _ = line.open("/readyz")) {
-                    return;
+                    System.out.println(
+                            "Node " + node + " was ready after " + (System.currentTimeMillis() - startMs) + " ms");
+                    return true;
                 } catch (IOException notYet) {
                     Thread.sleep(200);
                 }
             }
         }
-        throw new IOException("node " + node + " did not get ready:\n" + Files.readString(logOf(node)));
+        return false;
     }
 
     private static void run(List<String> command) throws IOException, InterruptedException {

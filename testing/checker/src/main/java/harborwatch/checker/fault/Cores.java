@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The cores that this process may run on, which under {@code taskset} or in a container need not start at 0. */
-final class Cores {
+public final class Cores {
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final Pattern RANGE = Pattern.compile("([0-9]+)(?:-([0-9]+))?");
 
@@ -29,10 +29,17 @@ final class Cores {
                 Long.toString(ProcessHandle.current().pid()));
     }
 
-    static List<Integer> allowed() throws IOException {
+    public static List<Integer> allowed() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(ALLOWED))
-                .flatMap(line -> RANGE.matcher(line).results())
+                .flatMap(line -> parse(line).stream())
+                .toList();
+    }
+
+    /** Reads a list such as {@code 0-3,8}. */
+    public static List<Integer> parse(String text) {
+        return RANGE.matcher(text)
+                .results()
                 .flatMap(range -> IntStream.rangeClosed(
                                 Integer.parseInt(range.group(1)),
                                 Integer.parseInt(range.group(range.group(2) == null ? 1 : 2)))

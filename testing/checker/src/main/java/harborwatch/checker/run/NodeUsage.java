@@ -43,6 +43,12 @@ public final class NodeUsage implements AutoCloseable {
                 / (within.getLast().elapsedMs - within.getFirst().elapsedMs);
     }
 
+    /** Of all nodes since their starts. */
+    public synchronized double cpuSeconds() {
+        sample();
+        return samples.getLast().cpuMs / 1e3;
+    }
+
     /** The most memory that any one node held between two times. */
     public synchronized double peakGib(long fromMs, long toMs) {
         return between(fromMs, toMs).stream()
