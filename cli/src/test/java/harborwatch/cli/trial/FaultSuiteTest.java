@@ -1,7 +1,6 @@
 package harborwatch.cli.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
@@ -20,7 +19,6 @@ import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,12 +30,6 @@ class FaultSuiteTest {
     @CsvSource({"KILL, JSON", "KILL_ALL, BINARY", "PAUSE_1S, BINARY", "OLD_DISK_PEER_DOWN, BINARY"})
     void aFaultCostsTimeButNoRightAnswer(FaultCase faultCase, Format format, @TempDir Path folder) throws Exception {
         playSmall(new FaultsCommand(), faultCase, format, folder);
-    }
-
-    @Test
-    @KnownBug("ci-cannot-see-lateness")
-    void aRunThatWasLateDoesNotPass() {
-        assertThatThrownBy(() -> assertPasses(Set.of(Breach.TOO_SLOW), "")).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -53,13 +45,13 @@ class FaultSuiteTest {
         var diary = new StringBuilder();
         Report report = play(command, faultCase, format, folder, diary).report();
 
-        assertPasses(report.findings().breaches(), diary);
+        // Here the product's lateness cannot be told from the machine's. RequestBudgetsTest and StormBudgetsTest see
+        // it.
+        assertThat(report.findings().breaches())
+                .as(diary::toString)
+                .isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
         assertThat(report.readBack()).as(diary::toString).isGreaterThan(1_000);
         assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
-    }
-
-    private static void assertPasses(Set<Breach> breaches, CharSequence diary) {
-        assertThat(breaches).as(diary::toString).isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
     }
 
     private static FaultSuite.Outcome play(

@@ -92,7 +92,7 @@ final class NodeProcess implements Directory, LocalShards {
         contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
                 .judgedBy(() -> cluster.rules)
-                .keptBy(() -> new CountingKeeper(cluster.shards));
+                .keptBy(() -> cluster.keeper);
         Executor queue = task -> after(0, task);
         picture = new Picture(
                 new PictureContext(
@@ -132,7 +132,7 @@ final class NodeProcess implements Directory, LocalShards {
                     @Override
                     public void onCommit(Commit commit) {
                         applied.put(commit.shard(), commit.position().sequence());
-                        cluster.record.onCommit(commit);
+                        cluster.onCommit.accept(commit);
                         picture.onCommit(commit);
                         itsHistory.onCommit(commit);
                     }

@@ -15,7 +15,9 @@ import harborwatch.model.Levels;
 import harborwatch.model.TrackRows;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
+import harborwatch.stream.commit.Commit;
 import harborwatch.stream.message.Message;
+import harborwatch.stream.shard.TableKeeper;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -67,6 +70,14 @@ final class SimulatedCluster {
     /** Picks the messages that never arrive. */
     Predicate<Message> isLost = _ -> false;
 
+    /** Hears each commit as each replica applies it. */
+    Consumer<Commit> onCommit;
+    /** Runs what a replica's machine does. */
+    BiConsumer<SimulatedReplica, Runnable> machineThread = (_, task) -> task.run();
+
+    /** Keeps rows in each shard's tables, beside the product's own. */
+    TableKeeper keeper;
+
     Edition rules = Edition.BLANK;
 
     private final int nodes;
@@ -110,6 +121,8 @@ final class SimulatedCluster {
                 .withSeed(seed);
         scorer = new PictureScorer(scenario, scheduler.nowMs());
         record = new CommitRecord(shards, foundingCells, scorer, clocks);
+        keeper = new CountingKeeper(shards);
+        onCommit = record::onCommit;
         sensors = new SensorClients(this, scenario);
     }
 

@@ -95,6 +95,10 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
 
     /** Runs a task as the machine's thread would, with the poll that must follow. */
     void call(Runnable task) {
+        process.cluster.machineThread.accept(this, () -> runAndPoll(task));
+    }
+
+    private void runAndPoll(Runnable task) {
         task.run();
         long dueAtMs = process.nowMs() + Math.max(1, driven().machine().poll());
         if (pollAtMs <= process.nowMs() || dueAtMs < pollAtMs) {

@@ -74,7 +74,9 @@ public final class Load implements Callable<Integer> {
             description = "Each sensor posts its own JSON and resends it, and the stream is read in JSON.")
     private boolean isPlain;
 
-    @Option(names = "--insist", description = "Plain sensors also resend single lines that were refused for overload, each second.")
+    @Option(
+            names = "--insist",
+            description = "Plain sensors also resend single lines that were refused for overload, each second.")
     private boolean insists;
 
     @Option(names = "--officers", description = "In all. Default: none.")
@@ -112,7 +114,7 @@ public final class Load implements Callable<Integer> {
     private int doubleAtS = -1;
 
     @Option(names = "--row", description = "Seconds in each row of the table. Default: ${DEFAULT-VALUE}.")
-    private int rowS = 10;
+    private int rowLengthS = 10;
 
     @Option(names = "--logs", description = "A folder to keep the nodes' logs in.")
     private @Nullable Path logs;
@@ -296,8 +298,8 @@ public final class Load implements Callable<Integer> {
     private void report(Accounts accounts, Costs costs) {
         Latency screens = accounts.screens.local.latency();
         System.out.println("second   saved/s  unsaved %  cores  p99 ms  to a screen");
-        for (int from = 0; from < warmS + windowS; from += rowS) {
-            int length = Math.min(rowS, warmS + windowS - from);
+        for (int from = 0; from < warmS + windowS; from += rowLengthS) {
+            int length = Math.min(rowLengthS, warmS + windowS - from);
             IntPredicate seconds = between(from, from + length);
             Accounts.Totals totals = accounts.totals(seconds);
             System.out.printf(
@@ -345,7 +347,9 @@ public final class Load implements Callable<Integer> {
         failIf(!(cores > 0), "the nodes' CPU could not be read");
         failIf(officers > 0 && screens.during(measured).getTotalCount() == 0, "no report reached a timed screen");
         // The load's lateness counts as latency, so it hides nothing of a cluster that is ten times as late.
-        failIf(senderLagMs.get() > Math.max(MOST_SENDER_LAG_MS, accounts.stream.worstWindowP99(measured) / 10), "the load was offered up to " + senderLagMs + " ms late");
+        failIf(
+                senderLagMs.get() > Math.max(MOST_SENDER_LAG_MS, accounts.stream.worstWindowP99(measured) / 10),
+                "the load was offered up to " + senderLagMs + " ms late");
     }
 
     private void printSpans(Accounts accounts) {

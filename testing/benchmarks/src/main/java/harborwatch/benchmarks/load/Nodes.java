@@ -163,7 +163,7 @@ final class Nodes implements Closeable {
     /** Throws unless all that were started get ready. */
     void awaitReady() throws IOException {
         for (int node : all()) {
-            if (!Futures.getUnchecked(Objects.requireNonNull(gotReady.get(node)))) {
+            if (!Objects.requireNonNull(Futures.getUnchecked(Objects.requireNonNull(gotReady.get(node))))) {
                 throw new IOException("node " + node + " did not get ready:\n" + Files.readString(logOf(node)));
             }
         }

@@ -113,7 +113,10 @@ final class PlainSensors implements AutoCloseable {
                 if (System.currentTimeMillis() - sentMs >= patienceMs) {
                     patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
                 }
-                sleep(reply == null ? PAUSE_MS : Math.max(PAUSE_MS, retryAfterMs(reply).orElse(0L)));
+                sleep(
+                        reply == null
+                                ? PAUSE_MS
+                                : Math.max(PAUSE_MS, retryAfterMs(reply).orElse(0L)));
                 continue;
             }
             Optional<Long> retryAfterMs = retryAfterMs(reply);

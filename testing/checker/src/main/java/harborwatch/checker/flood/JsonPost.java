@@ -1,6 +1,7 @@
 package harborwatch.checker.flood;
 
 import harborwatch.checker.live.Access;
+import harborwatch.client.HarborClient;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
@@ -29,8 +30,8 @@ public final class JsonPost {
 
     /** The nodes are counted round and round. */
     public HttpRequest request(Access access, int node, Duration timeout) {
-        return HttpRequest.newBuilder(
-                        access.nodes().get(node % access.nodes().size()).resolve("/v1/observations"))
+        return HttpRequest.newBuilder(HarborClient.under(
+                        access.nodes().get(node % access.nodes().size()), "/v1/observations"))
                 .header("Authorization", "Bearer " + access.token())
                 .timeout(timeout)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body.array, 0, body.length))

@@ -2,18 +2,21 @@ package harborwatch.checker.offline;
 
 import static harborwatch.checker.offline.OfflineRun.START_MS;
 import static harborwatch.checker.offline.OfflineRun.STEP_MS;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.scenario.Storms;
+import harborwatch.testing.Budgets;
+import harborwatch.testing.CountingLoader;
 import harborwatch.tracking.existence.DoubleOdds;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
  * {@code faults whole-brief} fills its nodes' cores while the coast is found and in the storm's flush, so a dearer tracker makes
- * it late. The bounds are a tenth over the tracker with which it passed. Raise one only after that case has passed again.
+ * it late. Raise one of its budgets only after that case has passed again.
  */
 class BriefsCostTest {
     /** A twentieth of the brief. It plays on until a time, and gives the millions of instructions that the trackers ran meanwhile. */
@@ -39,13 +42,15 @@ class BriefsCostTest {
 
     @Test
     void theTrackerIsNoDearerThanTheBriefsNodesCanBear() throws ReflectiveOperationException {
-        var brief = (LongUnaryOperator) new CountingLoader()
-                .loadClass(Brief.class.getName())
-                .getConstructor()
-                .newInstance();
+        var brief = (LongUnaryOperator)
+                new CountingLoader(List.of("harborwatch.tracking.", "harborwatch.model.", "it.unimi."), _ -> false)
+                        .loadClass(Brief.class.getName())
+                        .getConstructor()
+                        .newInstance();
 
-        assertThat(brief.applyAsLong(10_000)).as("finding the coast").isBetween(1_000L, 9_000L);
-        assertThat(brief.applyAsLong(50_000)).as("following it into the storm").isBetween(1_000L, 8_850L);
-        assertThat(brief.applyAsLong(60_000)).as("the flush").isBetween(1_000L, 5_200L);
+        Budgets.assertMet(Map.of(
+                "tracker.finding_the_coast", (double) brief.applyAsLong(10_000),
+                "tracker.following_it", (double) brief.applyAsLong(50_000),
+                "tracker.the_flush", (double) brief.applyAsLong(60_000)));
     }
 }
