@@ -1,7 +1,7 @@
 /** A supervisor's corrections: the merge that is being set up, and those that can still be undone. */
 import { effect, signal } from '@preact/signals';
 import type { Track } from '../picture/track';
-import { explain, isRefused, Refusal } from '../server/request';
+import { explain, hasStatus, isRefused, Refusal } from '../server/request';
 import { ask, notice } from './ask';
 import { caller, correctionCount } from './remote';
 import { token } from './session';
@@ -39,7 +39,7 @@ export function complain(error: unknown): void {
   outcome.value = { text: `Nothing was merged. ${explain(error)}`, bad: true };
 }
 
-export async function correct(correction: object): Promise<'done' | 'refused' | 'unanswered'> {
+export async function correct(correction: object): Promise<'done' | 'refused' | 'not found' | 'unanswered'> {
   outcome.value = merging.value = undefined;
   const sentWith = token.peek();
   try {
@@ -49,6 +49,7 @@ export async function correct(correction: object): Promise<'done' | 'refused' | 
     const doubt = `${error instanceof Refusal ? 'The cluster could not confirm it' : 'No node answered'}, so it may or may not have been done.`;
     const text = isRefused(error) ? explain(error) : doubt;
     if (token.peek() === sentWith) outcome.value = { text, bad: true };
+    if (hasStatus(error, 404)) return 'not found';
     return isRefused(error) ? 'refused' : 'unanswered';
   } finally {
     correctionCount.value++;
@@ -68,7 +69,7 @@ export async function remove(track: string, into: string | undefined, text: stri
   const result = await correct({ action: into ? 'merge' : 'end', track, into });
   mark(track, result === 'unanswered' ? result : undefined);
   // It may have been refused because an earlier try, whose reply was lost, had worked.
-  if (result === 'refused')
+  if (result === 'refused' || result === 'not found')
     undoable.value = undoable.peek().flatMap((each) => (each.track === track ? (earlier ?? []) : each));
 }
 
@@ -78,7 +79,10 @@ export function dismiss({ track }: Undoable): void {
 
 export async function undo({ track, state }: Undoable): Promise<void> {
   mark(track, 'sent');
-  const isUndone = (await correct({ action: 'undo', track })) === 'done';
-  mark(track, isUndone ? 'undone' : state);
-  if (isUndone) outcome.value = { text: 'Undone. The object comes back with its next reports, under a new track id.' };
+  const result = await correct({ action: 'undo', track });
+  mark(track, result === 'done' || result === 'not found' ? 'undone' : state);
+  if (result === 'done')
+    outcome.value = { text: 'Undone. The object comes back with its next reports, under a new track id.' };
+  // It was never carried out, or an earlier Undo has worked.
+  if (result === 'not found') outcome.value = { text: 'Nothing to undo: that correction is not in force.' };
 }

@@ -142,7 +142,7 @@ function Identify({ track, close }: Question) {
     <Modal title={`Identify ${titleOf(track)}`} onClose={close}>
       <form class="question" onSubmit={onSubmit}>
         <label>
-          MMSI or other identity; empty for none
+          MMSI or other identity; empty to take a correction back, or else for none
           <input value={text.value} spellcheck={false} onInput={(event) => type(event.currentTarget.value)} />
         </label>
         <p class="problem" role="alert">

@@ -167,7 +167,7 @@ test('the keyboard alone measures, and finds a vessel by its callsign', async ()
   await soon(textOf('.details table')).toContain('receiver');
 });
 
-test('Identify refuses a malformed MMSI, warns of one in use, takes a bare one, and clears', async () => {
+test('Identify refuses a malformed MMSI, warns of one in use, takes a bare one, takes that back, and clears', async () => {
   await report({ identity: 'mmsi:240000009', lat: 41, lon: 20 });
   await find('240000009', 'mmsi:240000009');
   const enter = (text: string) =>
@@ -182,6 +182,9 @@ test('Identify refuses a malformed MMSI, warns of one in use, takes a bare one, 
   await soon(textOf('dialog')).toContain(`${FERRY} is in use by ARGO`);
   await enter('244 999 088');
   await soon(fact('Identity')).toBe('mmsi:244999088');
+  await click('Identify');
+  await enter('');
+  await soon(fact('Identity')).toBe('mmsi:240000009');
   await click('Identify');
   await enter('');
   await soon(fact('Identity')).toBe('no transponder');

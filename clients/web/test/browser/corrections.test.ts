@@ -78,6 +78,19 @@ test('an End whose reply is lost can be undone, and is not taken for a report', 
   await soon(textOf(page, '.legend .count')).toBe('1 track');
 });
 
+test('Undo settles an End that never reached the cluster', async () => {
+  const one = ship(9, 39);
+  await desk.keepReporting(one);
+  const page = await desk.open(viewOf(one));
+  await page.route('**/v1/corrections', (route) => route.abort(), { times: 1 });
+  await end(page, await desk.trackOf(one.identity), one);
+  await soon(textOf(page, '.corrected')).toContain('Not confirmed');
+  await click(page, 'Undo');
+  await soon(textOf(page, '.corrected')).toContain('Nothing to undo');
+  expect(await textOf(page, '.corrected s')()).toContain('240000709');
+  expect(await textOf(page, '.corrected')()).not.toContain('Not confirmed');
+});
+
 test("each new Undo and refusal is in sight, and the next supervisor has none of the last one's", async () => {
   const ships = [10, 11, 12, 13, 14, 15].map((number) => ship(number, 44 + number / 500));
   await desk.keepReporting(...ships);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * lineage and kept, as any other is. Its sensor names who gave it, and its identity holds the order.
  *
  * @param into the track that survives a merge
- * @param identity the one to set, or null to clear it
+ * @param identity the one to set, or null to clear the one that a supervisor has set, or else the track's own
  */
 public record Correction(
         Action action, Target track, Target into, @Nullable String identity) {

@@ -245,6 +245,26 @@ class CorrectionsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(value = {"mmsi:240000999", "none"}, nullValues = "none")
+    void emptyingAWrongIdentityGivesAShipHerOwnBack(String wrong) {
+        IntConsumer traffic = second -> {
+            if (second % 10 == 0) {
+                desk.fix("ais", NAMED, 2 * second, 0, 2, 90);
+            }
+        };
+        desk.play(0, 25, traffic);
+        long id = idNear(40, 0);
+        desk.correct(Action.IDENTIFY, id, 0, wrong);
+        desk.play(25, 35, traffic);
+        desk.failOver(0);
+
+        desk.correct(Action.IDENTIFY, id, 0, null);
+        desk.play(35, 37, traffic);
+
+        assertThat(identityOf(id)).isEqualTo(Identity.keyOf(NAMED));
+    }
+
+    @ParameterizedTest
     @CsvSource({"mmsi:970010001,10", "mmsi:240000123,60"})
     void aTrackWhoseIdentityIsClearedKeepsItsFixesThroughAFailover(String identity, int intervalS) {
         IntConsumer traffic = second -> {

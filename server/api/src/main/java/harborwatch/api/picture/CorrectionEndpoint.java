@@ -136,18 +136,18 @@ public final class CorrectionEndpoint implements Endpoints {
                 throw new ApiException(503, "the track's shard is behind; nothing was changed, so send this again");
             }
             LOG.info("track-corrected token={} order={}", caller.id(), order.identityText[0]);
-            return awaitEffect(correction, CHECKS)
+            return awaitEffect(correction, rows, CHECKS)
                     .thenCompose(_ -> removes ? bequeath(correction.track().id()) : CompletableFuture.allOf())
                     .thenApply(_ -> Map.of("sensor", order.sensor[0], "seq", order.seq[0], "time", order.time[0]));
         });
     }
 
-    private CompletableFuture<Boolean> awaitEffect(Correction correction, int checksLeft) {
+    private CompletableFuture<Boolean> awaitEffect(Correction correction, TrackRows before, int checksLeft) {
         var later = CompletableFuture.delayedExecutor(CHECK_EVERY_MS, TimeUnit.MILLISECONDS);
         return picture.fate(correction.track().id())
                 .thenComposeAsync(
                         fate -> {
-                            if (shows(fate, correction)) {
+                            if (shows(fate, correction, before)) {
                                 return CompletableFuture.completedFuture(true);
                             }
                             if (checksLeft == 0) {
@@ -155,15 +155,14 @@ public final class CorrectionEndpoint implements Endpoints {
                                         503,
                                         "the correction is saved, but the picture does not show it; look at the track, and send it again");
                             }
-                            return awaitEffect(correction, checksLeft - 1);
+                            return awaitEffect(correction, before, checksLeft - 1);
                         },
                         later);
     }
 
     /** Throws if the track has gone some other way. */
-    private static boolean shows(Fate fate, Correction correction) {
+    private static boolean shows(Fate fate, Correction correction, TrackRows before) {
         TrackRows rows = fate.own().rows();
-        String identity = correction.identity();
         boolean shows = switch (correction.action()) {
             case MERGE ->
                 fate.last() == Status.MERGED
@@ -172,10 +171,7 @@ public final class CorrectionEndpoint implements Endpoints {
             // One whose object is not being reported just ends.
             case UNDO ->
                 rows.size() > 0 ? (rows.flags(0) & TrackRows.FLAG_SUPPRESSED) == 0 : fate.last() == Status.ENDED;
-            case IDENTIFY ->
-                rows.size() > 0
-                        && (rows.flags(0) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0
-                        && rows.identity(0) == (identity == null ? Identity.NONE : Identity.keyOf(identity));
+            case IDENTIFY -> rows.size() > 0 && isIdentified(rows, correction.identity(), before);
         };
         if (!shows && fate.last() != null) {
             String how =
@@ -183,6 +179,17 @@ public final class CorrectionEndpoint implements Endpoints {
             throw new ApiException(409, "the correction was not carried out, since the track " + how + " meanwhile");
         }
         return shows;
+    }
+
+    private static boolean isIdentified(TrackRows rows, @Nullable String identity, TrackRows before) {
+        if (identity != null) {
+            return isCorrected(rows) && rows.identity(0) == Identity.keyOf(identity);
+        }
+        return isCorrected(before) ? !isCorrected(rows) || rows.identity(0) != before.identity(0) : rows.identity(0) == Identity.NONE;
+    }
+
+    private static boolean isCorrected(TrackRows rows) {
+        return (rows.flags(0) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
     }
 
     private CompletableFuture<TrackList> find(long id) {
@@ -207,7 +214,8 @@ public final class CorrectionEndpoint implements Endpoints {
     }
 
     private static ApiException notFound(Fate fate, String message) {
-        return fate.own().missingShards().isEmpty()
+        // A read that finds the track does not wait for the other shards.
+        return fate.isOnScreen() || fate.own().missingShards().isEmpty()
                 ? new ApiException(404, message)
                 : new ApiException(503, "some shards do not answer; send this again, to any node");
     }

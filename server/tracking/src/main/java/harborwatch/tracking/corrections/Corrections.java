@@ -285,7 +285,9 @@ public final class Corrections {
             case IDENTIFY -> {
                 String text = correction.identity();
                 long identity = text == null ? Identity.NONE : Identity.keyOf(text);
-                tracks.labels.set(track, new Track.Label(identity, Identity.needsText(identity) ? text : null));
+                // Emptying takes back what a supervisor has set, and else hides what the track sends.
+                boolean takesBack = text == null && (track.label != null || !track.hasIdentity());
+                tracks.labels.set(track, takesBack ? null : new Track.Label(identity, Identity.needsText(identity) ? text : null));
             }
         }
     }
