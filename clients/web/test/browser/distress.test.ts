@@ -88,7 +88,10 @@ test('a call that follows a cancellation at once is raised', async () => {
 test('a call without a position is an alert, which goes to its ship once that is heard', async () => {
   const ship = { identity: 'mmsi:240000507', lat: 32, lon: 30 };
   const call = (emergency: string) =>
-    desk.cluster.post('/v1/calls', JSON.stringify({ calls: [{ sensor: 'dsc', identity: ship.identity, emergency, time: Date.now() }] }));
+    desk.cluster.post(
+      '/v1/calls',
+      JSON.stringify({ calls: [{ sensor: 'dsc', identity: ship.identity, emergency, time: Date.now() }] }),
+    );
   const page = await desk.open(VIEW);
   await soon(() => call('distress')).toBe(true);
   await soon(wordsOf(page, 240000507)).toContain('position unknown');

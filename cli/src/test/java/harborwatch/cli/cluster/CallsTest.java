@@ -3,6 +3,7 @@ package harborwatch.cli.cluster;
 import static harborwatch.cli.cluster.ClusterLifeTest.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
@@ -12,8 +13,11 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -212,6 +216,83 @@ final class CallsTest {
     void aCallOfAnyAgeIsListed() throws Exception {
         assertThat(post(entry("epirb", startMs - 7_200_000, 7_200_000))).isEqualTo("listed");
         assertThat(listed("unplaced")).hasSize(1);
+    }
+
+    @Test
+    void emptyingAWrongIdentityShowsTheShipsOwn() throws Exception {
+        String track = sail(12);
+        String identify = "{'action':'identify','track':'" + track + "','identity':%s}";
+        post("/v1/corrections", identify.formatted("'mmsi:250000002'"));
+        post("/v1/corrections", identify.formatted("null"));
+
+        assertThat(get("/v1/tracks/" + track).path("identity").asString()).isEqualTo(ship);
+    }
+
+    @Test
+    void anUndoOfATrackThatWasNeverEndedIsAlwaysSettled() throws Exception {
+        String undo = "{'action':'undo','track':'%s'}".formatted(sail(14));
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThatThrownBy(() -> post("/v1/corrections", undo)).hasMessageContaining("nothing to undo");
+        }
+    }
+
+    @Test
+    void anIdentityInCapitalsIsTheSameAtEveryDoor() throws Exception {
+        String form = ship;
+        String track = sail(10);
+        ship = form.toUpperCase(Locale.ROOT);
+        report(10, "");
+        post("/v1/names", "{'names':[{'identity':'%s','name':'ARGO'}]}".formatted(ship));
+        post(
+                "/v1/late-positions",
+                "{'sensor':'sat','seq':1,'time':%d,'lat':1,'lon':1,'identity':'%s'}"
+                        .formatted(startMs - 600_000, ship));
+
+        assertThat(call("distress", 0)).isEqualTo("placed");
+        assertThat(isInDistress(track)).isTrue();
+        assertThat(get("/v1/tracks/" + track).path("name").asString()).isEqualTo("ARGO");
+        assertThat(new String(client.get("/v1/observations?identity=" + ship), UTF_8))
+                .contains("\"sensor\":\"sat\"", "\"seq\":" + (seq - 1) + ",")
+                .doesNotContain(ship);
+    }
+
+    @Test
+    void aSendersUnknownKeysAreNamedAndItsDataIsSaved() throws IOException {
+        String line = "{'sensor':'ais','seq':%d,'time':%d,'lat':2,'lon':2,'identity':'%s','emergancy':'sart'}"
+                .formatted(seq++, startMs, ship);
+        String many = IntStream.range(0, 100)
+                .mapToObj(key -> "'%d\\u0007%s':0,".formatted(key, "x".repeat(50)))
+                .collect(Collectors.joining());
+
+        assertThat(post("/v1/observations?dry_run=true", line).toString())
+                .isEqualTo("{\"saved\":1,\"refused\":[],\"unknown_keys\":[\"dry_run\",\"emergancy\"]}");
+        assertThat(post("/v1/late-positions", line).path("unknown_keys"))
+                .map(JsonNode::asString)
+                .containsExactly("emergancy");
+        assertThat(post("/v1/observations", "{" + many + line.substring(1)).path("unknown_keys"))
+                .hasSize(20)
+                .allMatch(key -> key.asString().length() == 40);
+        assertThat(post(
+                                "/v1/calls",
+                                "{'test':true,'calls':[{'sensor':'dsc','identity':'%s','emergency':'sart','lta':1}]}"
+                                        .formatted(ship))
+                        .toString())
+                .isEqualTo("{\"outcomes\":[\"placed\"],\"unknown_keys\":[\"test\",\"lta\"]}");
+        assertThat(post("/v1/names", "{'names':[{'identity':'%s','name':'ARGO','call_sign':'SVQ'}]}".formatted(ship))
+                        .path("unknown_keys"))
+                .map(JsonNode::asString)
+                .containsExactly("call_sign");
+    }
+
+    @Test
+    void aParameterThatWouldBePassedOverIsRefused() {
+        Map.of(
+                        "/v1/observations?identiy=a", "unknown parameter",
+                        "/v1/tracks/1f?form=0", "takes only from, to",
+                        "/v1/emergencies?bbox=1,1,2,2", "takes none")
+                .forEach((path, words) ->
+                        assertThatThrownBy(() -> client.get(path)).hasMessageContaining(words));
     }
 
     /** One that was made so long before the test began, by a true clock. */

@@ -70,8 +70,8 @@ final class AuditEventsTest {
     void noSecretIsLoggedUnderAnyName(String path, String body) throws IOException {
         try (TestServer server = start()) {
             assertThat(server.send(server.post(path, TestServer.ADMIN, body)).body())
-                    .contains("POST /v1/")
                     .doesNotContain("hush");
+            assertThat(saved()).contains("POST /v1/").doesNotContain("hush");
         }
     }
 

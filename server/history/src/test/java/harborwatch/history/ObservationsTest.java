@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.IntPredicate;
@@ -89,6 +90,30 @@ class ObservationsTest {
         assertThat(read(rest))
                 .isEqualTo(lines(
                         row -> second.compareTo(new Cursor(rows.time[row], rows.sensor[row], rows.seq[row])) < 0));
+    }
+
+    @Test
+    void anIdentityIsFoundAsEarlierReleasesSpeltIt() {
+        for (String spelling : List.of("icao:4ca7b3", "icao:4CA7B3", "ICAO:4CA7B3", "icao:4Ca7b3", "icao:4ca7b4")) {
+            int row = invent(7);
+            saved.rows().identity[row] = Identity.keyOf(spelling);
+            saved.rows().identityText[row] = Identity.needsText(Identity.keyOf(spelling)) ? spelling : null;
+            node.shards.get(0).observations.add(saved, row);
+        }
+        traffic(3);
+        ObservationQuery all = query(0, now + 60_000, 50);
+
+        Map.of("icao:4ca7b3", 3, "icao:4Ca7b3", 4)
+                .forEach((asked, count) -> assertThat(read(new ObservationQuery(
+                                all.after(),
+                                all.through(),
+                                LongSet.of(),
+                                ObservationQuery.keysOf(asked),
+                                "",
+                                Bbox.WORLD,
+                                50,
+                                false)))
+                        .isEqualTo(lines(row -> row < count)));
     }
 
     @Test
@@ -371,10 +396,11 @@ class ObservationsTest {
                     after,
                     query.through(),
                     query.tracks(),
-                    query.identity(),
+                    query.identities(),
                     query.sensor(),
                     query.box(),
-                    query.limit());
+                    query.limit(),
+                    false);
             ObservationPage page = node.history.observations(rest).join();
             assertThat(page.found().size()).isLessThanOrEqualTo(query.limit());
             lines.addAll(linesOf(page.found()));

@@ -18,9 +18,11 @@ final class AnyJsonLine implements JsonLine {
             false);
 
     private final JsonParser in;
+    private final UnknownKeys unknown;
     private ObservationField field = ObservationField.SENSOR;
 
-    AnyJsonLine(JsonParser in) {
+    AnyJsonLine(JsonParser in, UnknownKeys unknown) {
+        this.unknown = unknown;
         this.in = in;
         JsonToken first = in.nextToken();
         if (first != JsonToken.START_OBJECT) {
@@ -36,6 +38,9 @@ final class AnyJsonLine implements JsonLine {
         for (int match = in.nextNameMatch(NAMES);
                 match != PropertyNameMatcher.MATCH_END_OBJECT;
                 match = in.nextNameMatch(NAMES)) {
+            if (match == PropertyNameMatcher.MATCH_UNKNOWN_NAME) {
+                unknown.add(in.currentName());
+            }
             if (in.nextToken() != JsonToken.VALUE_NULL && match >= 0) {
                 field = ObservationField.ALL[match];
                 return field;

@@ -22,7 +22,7 @@ public final class ObservationLines {
 
     private final Observations batch;
     private final Listener listener;
-    private final ObservationReader reader = new ObservationReader();
+    private final ObservationReader reader;
     private long line;
     private String sensorOfInvalidLine = "";
     // The start of a line whose end has not come. Only its length is kept once it is over the limit.
@@ -30,6 +30,11 @@ public final class ObservationLines {
     private long pendingLength;
 
     public ObservationLines(Observations into, Listener listener) {
+        this(into, listener, new UnknownKeys());
+    }
+
+    public ObservationLines(Observations into, Listener listener, UnknownKeys unknown) {
+        reader = new ObservationReader(unknown);
         this.batch = into;
         this.listener = listener;
     }

@@ -28,9 +28,19 @@ public final class ObservationReader {
 
     private final PlainJsonLine plain = new PlainJsonLine();
     private final ObservationRules rules = new ObservationRules();
+    private final UnknownKeys unknown;
     private int untilNextTry;
     private Kind lastKind = Kind.UNKNOWN;
     private String lastKindLabel = lastKind.name();
+
+    /** For lines that this program has written. */
+    public ObservationReader() {
+        this(new UnknownKeys());
+    }
+
+    public ObservationReader(UnknownKeys unknown) {
+        this.unknown = unknown;
+    }
 
     /**
      * Adds the observation in {@code bytes[from, to)} to a batch, under {@link ObservationRules}.
@@ -66,7 +76,7 @@ public final class ObservationReader {
     void readAny(byte[] bytes, int from, int to, Observations into) {
         int row = into.add("", 0, 0, 0, 0);
         try (JsonParser in = ObservationJson.JSON.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
-            readObject(new AnyJsonLine(in), into, row);
+            readObject(new AnyJsonLine(in, unknown), into, row);
         } catch (FormatException e) {
             into.resize(row);
             throw e;

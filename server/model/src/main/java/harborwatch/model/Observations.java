@@ -215,9 +215,16 @@ public final class Observations {
         }
     }
 
+    /** It is put into {@linkplain TypedIdentity#inOneForm its one form}. */
     public void setIdentity(int row, String text) {
-        identity[row] = Identity.keyOf(text);
-        identityText[row] = Identity.needsText(identity[row]) ? text : null;
+        long key = Identity.keyOf(text);
+        String form = null;
+        if (Identity.needsText(key)) {
+            form = TypedIdentity.inOneForm(text);
+            key = form.equals(text) ? key : Identity.keyOf(form);
+        }
+        identity[row] = key;
+        identityText[row] = Identity.needsText(key) ? form : null;
     }
 
     public boolean hasSignalAge(int row) {

@@ -1,16 +1,21 @@
 package harborwatch.model;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Puts an identity that a person has typed or pasted into the form that reports have. */
+/** Puts an identity into its one form, however a person has typed it or a sender has spelt it. */
 public final class TypedIdentity {
     /** For a refusal. */
     public static final String WANTED =
             "one identity, such as mmsi: with nine digits, icao: with six hexadecimal ones, imo: with seven digits, or uas: with a serial number";
+
+    private static final List<String> SCHEMES = List.of("mmsi:", "icao:", "imo:", "uas:", "cot:");
 
     /** Documents carry these unseen. */
     private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
@@ -21,6 +26,46 @@ public final class TypedIdentity {
             Pattern.compile("(mmsi|icao|imo):.*|(mmsi|imo)?\\d*|uas:|.+(mmsi|icao|imo|uas):.*");
 
     private TypedIdentity() {}
+
+    /** For every identity that enters. A sender's report is never refused for its identity, so one that is malformed stays as it is. */
+    public static String inOneForm(String sent) {
+        return isSurelyInForm(sent) ? sent : read(sent).orElse(sent);
+    }
+
+    /** Its one form, and the spellings under which releases up to 0.13.0 are likely to have stored it. */
+    public static List<String> spellings(String typed) {
+        String form = inOneForm(typed);
+        int colon = form.indexOf(':') + 1;
+        String scheme = form.substring(0, colon);
+        String rest = form.substring(colon);
+        Stream<String> schemes = SCHEMES.contains(scheme)
+                ? Stream.of(
+                        scheme, Ascii.toUpperCase(scheme), Ascii.toUpperCase(scheme.charAt(0)) + scheme.substring(1))
+                : Stream.of();
+        Stream<String> others = switch (scheme) {
+            case "icao:" -> schemes.flatMap(one -> Stream.of(one + rest, one + Ascii.toUpperCase(rest)));
+            case "mmsi:" -> Stream.concat(schemes.map(one -> one + rest), Stream.of(rest));
+            default -> schemes.map(one -> one + rest);
+        };
+        return Stream.concat(
+                        Stream.of(form, typed),
+                        others.filter(one -> inOneForm(one).equals(form)))
+                .distinct()
+                .toList();
+    }
+
+    /** Spares the reports of drones, and most others with an identity of their own kind, the patterns. */
+    private static boolean isSurelyInForm(String text) {
+        int first = text.startsWith("uas:") || text.startsWith("cot:") ? "uas:".length() : 0;
+        return text.length() > first
+                && isPlain(text.charAt(first))
+                && isPlain(text.charAt(text.length() - 1))
+                && (first > 0 || "0123456789cCiImMuU".indexOf(text.charAt(0)) < 0);
+    }
+
+    private static boolean isPlain(char letter) {
+        return letter > ' ' && letter <= '~';
+    }
 
     /** Empty for a number of the wrong length, or several identities. Text of an unknown kind is only trimmed. */
     public static Optional<String> read(String typed) {

@@ -245,7 +245,9 @@ class CorrectionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource(value = {"mmsi:240000999", "none"}, nullValues = "none")
+    @CsvSource(
+            value = {"mmsi:240000999", "none"},
+            nullValues = "none")
     void emptyingAWrongIdentityGivesAShipHerOwnBack(String wrong) {
         IntConsumer traffic = second -> {
             if (second % 10 == 0) {

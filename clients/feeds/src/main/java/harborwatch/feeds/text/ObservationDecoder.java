@@ -7,6 +7,7 @@ import harborwatch.model.Correction;
 import harborwatch.model.FormatException;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationReader;
+import harborwatch.model.UnknownKeys;
 import java.util.Arrays;
 import java.util.Map;
 
@@ -21,8 +22,10 @@ public final class ObservationDecoder extends LineDecoder {
     private static final long YEAR_2001_IN_SECONDS = 1_000_000_000L;
     private static final long YEAR_2286_IN_SECONDS = 10_000_000_000L;
 
-    private final ObservationReader reader = new ObservationReader();
     private final Map<String, String> prefixed = new Recent<>(4096);
+    private final UnknownKeys unknown = new UnknownKeys();
+    private final ObservationReader reader = new ObservationReader(unknown);
+    private int toldKeys;
 
     public ObservationDecoder(Decoding out) {
         super(out);
@@ -42,6 +45,13 @@ public final class ObservationDecoder extends LineDecoder {
         } catch (FormatException e) {
             out.skip(INVALID, () -> "line " + lineNumber() + ": " + e.getMessage());
             return;
+        }
+        for (; toldKeys < unknown.size(); toldKeys++) {
+            String key = unknown.list().get(toldKeys);
+            // An export adds it.
+            if (!key.equals("track")) {
+                out.assume("\"%s\" is no key of an observation, so it is left out".formatted(key));
+            }
         }
         int row = out.batch().size() - 1;
         String prefix = out.options().sensor();

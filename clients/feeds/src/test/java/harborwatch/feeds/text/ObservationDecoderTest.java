@@ -22,6 +22,15 @@ final class ObservationDecoderTest {
     }
 
     @Test
+    void anUnknownKeyIsNamedOnceAndAnIdentityTakesItsOneForm() {
+        String odd = line(NOON).replace("}", ",\"emergancy\":\"sart\",\"track\":\"1f\",\"identity\":\"ICAO:4CA7B3\"}");
+        Heard heard = Heard.in(odd + odd.replace("\"seq\":1", "\"seq\":2"));
+
+        assertThat(heard.assumptions).singleElement().asString().contains("emergancy");
+        assertThat(heard.identities()).containsExactly("icao:4ca7b3", "icao:4ca7b3");
+    }
+
+    @Test
     void anExportedCorrectionIsNoDamage() {
         Heard heard = Heard.in(line(NOON) + line(NOON + 1).replace("\"a\"", "\"correction:15e1:Day lead\""));
 

@@ -9,6 +9,8 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.ObservationRules;
+import harborwatch.model.TypedIdentity;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.Place;
@@ -36,6 +38,8 @@ public final class CallEndpoint implements Endpoints {
     /** A call can wait for a takeover, so some seconds' worth must fit. */
     private static final int POSTS_AT_ONCE = 128;
 
+    private static final List<String> KEYS =
+            List.of("sensor", "identity", "emergency", "time", "age_ms", "lat", "lon", "err_m", "text");
     private static final String CANCELLED = "cancelled";
     private static final String MENTIONED = "mentioned";
     private static final String UNDATED = "undated";
@@ -59,10 +63,12 @@ public final class CallEndpoint implements Endpoints {
     }
 
     private void post(RoutingContext request) {
-        JsonNode entries = Params.jsonBody(request).path("calls");
+        JsonNode body = Params.jsonBody(request);
+        JsonNode entries = body.path("calls");
         if (!entries.isArray() || entries.size() > MOST_CALLS) {
             throw new ApiException(400, "calls must be a list of up to " + MOST_CALLS + " objects");
         }
+        UnknownKeys unknown = Params.unknownKeys(request, body, "calls", KEYS);
         long nowMs = clock.millis();
         Grant caller = Routes.caller(request);
         var outcomes = new ArrayList<String>(Collections.nCopies(entries.size(), ""));
@@ -96,7 +102,7 @@ public final class CallEndpoint implements Endpoints {
             if (!outcomes.isEmpty() && outcomes.stream().allMatch("full"::equals)) {
                 throw new ApiException(429, "this token has too many open alerts; send these again");
             }
-            Replies.json(request, Map.of("outcomes", outcomes));
+            Replies.json(request, unknown.addTo(Map.of("outcomes", outcomes)));
         });
     }
 
@@ -117,7 +123,9 @@ public final class CallEndpoint implements Endpoints {
                 type,
                 type == Signal.Type.CALL ? emergencyOf(label) : Emergency.NONE,
                 name(entry, "sensor"),
-                place != null && !entry.hasNonNull("identity") ? null : name(entry, "identity"),
+                place != null && !entry.hasNonNull("identity")
+                        ? null
+                        : TypedIdentity.inOneForm(name(entry, "identity")),
                 milliseconds(entry, "time", latestMs),
                 latestMs,
                 place,

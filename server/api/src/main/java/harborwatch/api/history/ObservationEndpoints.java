@@ -13,7 +13,6 @@ import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
-import harborwatch.model.Identity;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationRules;
@@ -84,10 +83,11 @@ public final class ObservationEndpoints implements Endpoints {
                 start.time() < from ? Cursor.before(from) : start,
                 Cursor.before(to + 1),
                 track.isEmpty() ? LongSet.of() : LongSet.of(TrackRows.parseId(track)),
-                identity.isEmpty() ? Identity.NONE : Identity.keyOf(identity),
+                identity.isEmpty() ? LongSet.of() : ObservationQuery.keysOf(identity),
                 text(parameters, "sensor"),
                 box,
-                limit);
+                limit,
+                false);
     }
 
     /** Empty if absent. */

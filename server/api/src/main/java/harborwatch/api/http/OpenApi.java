@@ -25,7 +25,7 @@ final class OpenApi {
 
     private OpenApi() {}
 
-    static byte[] describe(List<Route> routes) {
+    static ObjectNode read() {
         ObjectNode document = Json.MAPPER.createObjectNode();
         for (String part : PARTS) {
             try (InputStream in = OpenApi.class.getResourceAsStream("/harborwatch/api/openapi/" + part + ".yaml")) {
@@ -34,10 +34,23 @@ final class OpenApi {
                 throw new UncheckedIOException(e);
             }
         }
+        return document;
+    }
+
+    static String nameOf(String path) {
+        return path.replaceAll(":(\\w+)", "{$1}");
+    }
+
+    static String nameOf(HttpMethod method) {
+        return method.name().toLowerCase(Locale.ROOT);
+    }
+
+    static byte[] describe(List<Route> routes) {
+        ObjectNode document = read();
         for (Route route : routes) {
             ArrayNode security = document.withObjectProperty("paths")
-                    .withObjectProperty(route.path.replaceAll(":(\\w+)", "{$1}"))
-                    .withObjectProperty(route.method.name().toLowerCase(Locale.ROOT))
+                    .withObjectProperty(nameOf(route.path))
+                    .withObjectProperty(nameOf(route.method))
                     .putArray("security");
             if (route.access != Access.PUBLIC) {
                 Arrays.stream(Role.values())

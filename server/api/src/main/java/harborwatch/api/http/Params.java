@@ -2,6 +2,7 @@ package harborwatch.api.http;
 
 import harborwatch.model.Bbox;
 import harborwatch.model.Rfc3339;
+import harborwatch.model.UnknownKeys;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import io.vertx.ext.web.RoutingContext;
@@ -77,26 +78,29 @@ public final class Params {
     }
 
     /**
-     * The body of a request that orders something, which may be empty if it has no keys. Any other key or parameter is
+     * The body of a request that orders something, which may be empty if it has no keys. Any other key is
      * refused: it may be meant to limit the order, which would then do more than was asked.
      */
     public static JsonNode order(RoutingContext request, String... keys) {
         byte[] bytes = request.get(Routes.BODY, new byte[0]);
         JsonNode body = keys.length == 0 && bytes.length == 0 ? Json.MAPPER.createObjectNode() : jsonBody(request);
         Json.refuseOtherKeys(body, keys);
-        refuseParameters(request);
         return body;
     }
 
-    public static void refuseParameters(RoutingContext request, String... known) {
-        for (String name : request.queryParams().names()) {
-            if (!List.of(known).contains(name)) {
-                throw new ApiException(
-                        400,
-                        "unknown parameter \"%s\"; this request takes %s in its address"
-                                .formatted(name, known.length == 0 ? "none" : "only " + String.join(" and ", known)));
-            }
-        }
+    /** For a sender's data, which is saved all the same. It begins with those of the address. */
+    public static UnknownKeys unknownKeys(RoutingContext request) {
+        var unknown = new UnknownKeys();
+        QueryParameters.unheededIn(request).forEach(unknown::add);
+        return unknown;
+    }
+
+    /** The same, with those of a body that has one list of objects. */
+    public static UnknownKeys unknownKeys(RoutingContext request, JsonNode body, String list, List<String> known) {
+        UnknownKeys unknown = unknownKeys(request);
+        unknown.addOthers(body.propertyNames(), List.of(list));
+        body.path(list).forEach(entry -> unknown.addOthers(entry.propertyNames(), known));
+        return unknown;
     }
 
     /** The body of a POST or PUT, which must be a JSON object. */

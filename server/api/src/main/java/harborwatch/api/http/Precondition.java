@@ -24,14 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Precondition(
         @Nullable String ifMatch, @Nullable String ifNoneMatch, UnaryOperator<String> content) {
-    /** It does nothing here. Earlier releases pass over the headers, but refuse a write whose address has this. */
-    private static final String PARAMETER = "conditional";
 
     private static final String OF_ALL = "\"all";
 
-    /** For a request that takes no other parameters. */
     public static Precondition of(RoutingContext request, UnaryOperator<String> content) {
-        Params.refuseParameters(request, PARAMETER);
         return new Precondition(
                 request.request().getHeader(HttpHeaders.IF_MATCH),
                 request.request().getHeader(HttpHeaders.IF_NONE_MATCH),

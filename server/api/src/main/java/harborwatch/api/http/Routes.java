@@ -60,6 +60,7 @@ public final class Routes {
         this.connections = connections;
         this.subscriptions = subscriptions;
         this.memory = memory;
+        QueryParameters.readAhead();
     }
 
     /** The token behind a request to an endpoint that is not public. */
@@ -132,7 +133,7 @@ public final class Routes {
 
     /** A path names its parameters as in {@code /v1/tracks/:id}. */
     public void get(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.GET, path, access).handler(handler);
+        add(HttpMethod.GET, path, access).handler(checkingQuery(access, handler));
     }
 
     /** A GET of what the controller's registry holds. The handler sees every change that any node has confirmed. */
@@ -142,11 +143,11 @@ public final class Routes {
 
     /** A GET with a finite reply, which can also be asked for its headers alone. */
     public void getOrHead(String path, Access access, Handler<RoutingContext> handler) {
-        add(HttpMethod.GET, path, access).method(HttpMethod.HEAD).handler(handler);
+        add(HttpMethod.GET, path, access).method(HttpMethod.HEAD).handler(checkingQuery(access, handler));
     }
 
     public void delete(String path, Access access, Handler<RoutingContext> handler) {
-        noteAuditEvents(add(HttpMethod.DELETE, path, access), access).handler(handler);
+        noteAuditEvents(add(HttpMethod.DELETE, path, access), access).handler(checkingQuery(access, handler));
     }
 
     /** The handler runs once the body, which must be small, has come: see {@link Params#order}. */
@@ -162,11 +163,21 @@ public final class Routes {
     /** The same for bodies that can come in floods. */
     public void postInTurns(
             String path, Access access, int maxBytes, @Nullable Turnstile turnstile, Handler<RoutingContext> handler) {
-        withBody(HttpMethod.POST, path, access, maxBytes, turnstile).handler(handler);
+        withBody(HttpMethod.POST, path, access, maxBytes, turnstile).handler(checkingQuery(access, handler));
     }
 
     public void put(String path, Access access, int maxBytes, Handler<RoutingContext> handler) {
-        withBody(HttpMethod.PUT, path, access, maxBytes, null).handler(handler);
+        withBody(HttpMethod.PUT, path, access, maxBytes, null).handler(checkingQuery(access, handler));
+    }
+
+    /** A sender's data is never refused for its query: see {@link Params#unknownKeys}. */
+    private static Handler<RoutingContext> checkingQuery(Access access, Handler<RoutingContext> handler) {
+        return access == Access.WRITE
+                ? handler
+                : request -> {
+                    QueryParameters.refuseUnknown(request);
+                    handler.handle(request);
+                };
     }
 
     private Route withBody(HttpMethod method, String path, Access access, int maxBytes, @Nullable Turnstile turnstile) {

@@ -8,6 +8,7 @@ import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Limits;
 import harborwatch.api.http.Params;
+import harborwatch.api.http.QueryParameters;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.model.AwakeTime;
@@ -18,6 +19,7 @@ import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
@@ -199,6 +201,7 @@ public final class IngestEndpoints implements Endpoints {
 
     /** For a client that is about to refuse reports itself. */
     private void tellSaved(RoutingContext request) {
+        QueryParameters.refuseUnknown(request);
         ObservationIds ids = ObservationIds.read(new ByteReader(Params.body(request)));
         ids.keepSensors(Routes.caller(request)::mayWriteAs);
         Replies.when(
@@ -214,6 +217,7 @@ public final class IngestEndpoints implements Endpoints {
         private final int sender;
         private final long deadline;
         private final int bodyBytes;
+        private final UnknownKeys unknown;
         private final MemoryBudget.Claim memory;
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
         private final long receivedAtNanos = System.nanoTime();
@@ -228,9 +232,10 @@ public final class IngestEndpoints implements Endpoints {
             eventLoop = request.vertx().getOrCreateContext();
             sender = Senders.idOf(request);
             deadline = deadlineOf(request);
+            unknown = Params.unknownKeys(request);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
-            body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes);
+            body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes, unknown);
             memory = budget.claim(Long.hashCode(laneOf(request).of(sender)), bodyBytes);
         }
 
@@ -422,7 +427,7 @@ public final class IngestEndpoints implements Endpoints {
                     && !Replies.isOver(request)) {
                 request.response().putHeader(Thinning.HEADER, Thinning.toHeader(verdicts.thinningByShard()));
             }
-            Replies.bytes(request, "application/json", verdicts.toReply());
+            Replies.bytes(request, "application/json", verdicts.toReply(unknown));
         }
 
         private void onLoop(Runnable task) {

@@ -3,6 +3,7 @@ package harborwatch.api.ingest;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.Observations;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -17,11 +18,14 @@ final class JsonBody implements Body, ObservationLines.Listener {
     private final Observations batch = new Observations(0);
     private final IntList lineOfRow = new IntArrayList();
     private final List<Refusal> refused = new ArrayList<>();
-    private final ObservationLines lines = new ObservationLines(batch, this);
+    private final ObservationLines lines;
+    private final UnknownKeys unknown;
     private int fedLines;
     private int skippedLines;
 
-    JsonBody(byte[] bytes) {
+    JsonBody(byte[] bytes, UnknownKeys unknown) {
+        this.unknown = unknown;
+        lines = new ObservationLines(batch, this, unknown);
         this.bytes = bytes;
     }
 
@@ -35,7 +39,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public Skim skim(int mostAreas) {
-        var skim = new Skim(chosen -> new JsonBody(bytes).read(chosen));
+        var skim = new Skim(chosen -> new JsonBody(bytes, unknown).read(chosen));
         LineEnds.find(bytes, new JsonSkimmer(bytes, skim, mostAreas));
         Body.checkCount(skim.size());
         return skim;

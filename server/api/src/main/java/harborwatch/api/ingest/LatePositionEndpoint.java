@@ -15,6 +15,7 @@ import harborwatch.model.DistressLane;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
 import harborwatch.model.alert.AlertCommand;
@@ -68,17 +69,22 @@ public record LatePositionEndpoint(
                 throw new ApiException(409, "late positions are taken only once the upgrade is finalized");
             }
             boolean isPartial = Params.flag(request, "partial");
+            UnknownKeys unknown = Params.unknownKeys(request);
             Runnable release = posts.acquire(request);
             request.addEndHandler(_ -> release.run());
             Replies.when(
                     request,
-                    save(new JsonBody(Params.body(request)).read(), Routes.caller(request), isPartial),
+                    save(
+                            new JsonBody(Params.body(request), unknown).read(),
+                            Routes.caller(request),
+                            isPartial,
+                            unknown),
                     reply -> Replies.json(request, reply));
         });
     }
 
     /** A sender that has not asked for a partial answer would take the lines in {@code again} for saved. */
-    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial) {
+    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial, UnknownKeys unknown) {
         long nowMs = clock.millis();
         screen(lines, caller, nowMs);
         Observations rows = lines.batch();
@@ -96,14 +102,14 @@ public record LatePositionEndpoint(
                     IntStream.range(0, rows.size())
                             .filter(row -> !left.contains(row))
                             .forEach(row -> stored.add(rows, row));
-                    return lastKnown.note(stored).thenApply(_ -> replyTo(lines, left));
+                    return lastKnown.note(stored).thenApply(_ -> replyTo(lines, left, unknown));
                 })
                 .thenCombine(heard, (reply, _) -> reply);
     }
 
-    private static ObjectNode replyTo(Submission lines, SortedSet<Integer> left) {
+    private static ObjectNode replyTo(Submission lines, SortedSet<Integer> left, UnknownKeys unknown) {
         var verdicts = new Verdicts(lines.saved() - left.size(), lines.refusals(), Map.of());
-        var reply = (ObjectNode) Json.MAPPER.readTree(verdicts.toReply());
+        var reply = (ObjectNode) Json.MAPPER.readTree(verdicts.toReply(unknown));
         left.forEach(row -> reply.withArrayProperty("again").add(lines.lineOf(row)));
         return reply;
     }

@@ -98,9 +98,19 @@ final class LineEnds {
         while (value < bytes.length && (bytes[value] == ':' || (bytes[value] <= ' ' && bytes[value] != '\n'))) {
             value++;
         }
-        return bytes[lastOfName - 1] == 'c'
-                ? has(value, '"') && !has(value, "\"none\"")
-                : has(value + 6, '9') && has(value, "\"mmsi:97");
+        return bytes[lastOfName - 1] == 'c' ? has(value, '"') && !has(value, "\"none\"") : mayBeABeacons(value + 1);
+    }
+
+    /** However it is spelt, its first digits are 97. */
+    private boolean mayBeABeacons(int identity) {
+        if (has(identity, 'i') || has(identity, 'u')) {
+            return false;
+        }
+        int at = has(identity + 4, ':') ? identity + 5 : identity;
+        while (at < bytes.length && bytes[at] != '"' && (bytes[at] < '0' || bytes[at] > '9')) {
+            at++;
+        }
+        return has(at, "97");
     }
 
     private boolean has(int at, char letter) {

@@ -2,7 +2,9 @@ package harborwatch.api.ingest;
 
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Thinning;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.Verdict;
+import harborwatch.services.Json;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +41,7 @@ record Verdicts(int saved, List<Refusal> refusals, Map<Integer, Thinning> thinni
         return shed == 0 ? 1 : 1 - (double) shed / lines;
     }
 
-    byte[] toReply() {
+    byte[] toReply(UnknownKeys unknown) {
         var inOrder = new ArrayList<>(refusals);
         inOrder.sort(Comparator.comparingInt(Refusal::firstLine));
         JsonBytes out = new JsonBytes().put(SAVED).putNumber(saved).put(REFUSED);
@@ -54,6 +56,10 @@ record Verdicts(int saved, List<Refusal> refusals, Map<Integer, Thinning> thinni
                 opening = NEXT_LINE;
             }
         }
-        return out.put(']').put('}').take();
+        out.put(']');
+        if (unknown.size() > 0) {
+            out.put(',').putString(UnknownKeys.FIELD).put(':').put(Json.MAPPER.writeValueAsBytes(unknown.list()));
+        }
+        return out.put('}').take();
     }
 }

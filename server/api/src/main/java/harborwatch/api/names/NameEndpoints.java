@@ -10,6 +10,8 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Hull;
 import harborwatch.model.Name;
 import harborwatch.model.ObservationRules;
+import harborwatch.model.TypedIdentity;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.Voyage;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Grant;
@@ -28,6 +30,21 @@ public final class NameEndpoints implements Endpoints {
     private static final String HELD =
             "another token has set a different name, callsign, hull or voyage, and still holds it";
 
+    private static final List<String> KEYS = List.of(
+            "identity",
+            "name",
+            "callsign",
+            "ship_type",
+            "length_m",
+            "beam_m",
+            "imo",
+            "draught_m",
+            "eta",
+            "eta_day",
+            "destination",
+            "no_voyage",
+            "age_ms");
+
     private static final int POSTS_AT_ONCE = 256;
 
     private final Permits posts = new Permits(POSTS_AT_ONCE);
@@ -45,10 +62,12 @@ public final class NameEndpoints implements Endpoints {
     }
 
     private void put(RoutingContext request) {
-        JsonNode entries = Params.jsonBody(request).path("names");
+        JsonNode body = Params.jsonBody(request);
+        JsonNode entries = body.path("names");
         if (!entries.isArray()) {
             throw new ApiException(400, "names must be a list of objects with an identity and a name or a callsign");
         }
+        UnknownKeys unknown = Params.unknownKeys(request, body, "names", KEYS);
         List<NameWriter.Entry> names = new ArrayList<>();
         for (JsonNode entry : entries) {
             String where = "names[" + names.size() + "]";
@@ -65,7 +84,7 @@ public final class NameEndpoints implements Endpoints {
                         400, where + " needs an identity, and a name, a callsign, a ship type, a size or a voyage");
             }
             names.add(new NameWriter.Entry(
-                    new Name(identity, name, callsign, hull, voyage),
+                    new Name(TypedIdentity.inOneForm(identity), name, callsign, hull, voyage),
                     (long) exact(entry, where, "age_ms", Long.MAX_VALUE),
                     !voyage.isBlank() && !entry.has("eta") && !entry.has("eta_day"),
                     !voyage.isBlank() && !entry.has("destination")));
@@ -83,7 +102,7 @@ public final class NameEndpoints implements Endpoints {
             var reasons = refused.stream()
                     .map(name -> Map.of("identity", name.identity(), "reason", "forbidden", "detail", HELD))
                     .toList();
-            Replies.json(request, Map.of("saved", names.size() - refused.size(), "refused", reasons));
+            Replies.json(request, unknown.addTo(Map.of("saved", names.size() - refused.size(), "refused", reasons)));
         });
     }
 

@@ -185,7 +185,9 @@ public final class CorrectionEndpoint implements Endpoints {
         if (identity != null) {
             return isCorrected(rows) && rows.identity(0) == Identity.keyOf(identity);
         }
-        return isCorrected(before) ? !isCorrected(rows) || rows.identity(0) != before.identity(0) : rows.identity(0) == Identity.NONE;
+        return isCorrected(before)
+                ? !isCorrected(rows) || rows.identity(0) != before.identity(0)
+                : rows.identity(0) == Identity.NONE;
     }
 
     private static boolean isCorrected(TrackRows rows) {

@@ -14,7 +14,6 @@ import harborwatch.services.ApiException;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -22,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The live picture as OGC API Features, part 1, for GDAL and QGIS. Pages go by track id, so no track is listed twice
@@ -58,33 +56,15 @@ public final class OgcEndpoints implements Endpoints {
                 routes,
                 COLLECTION + "/schema.xsd",
                 request -> Replies.bytes(request, "application/xml", OgcDocuments.xmlSchema()));
-        add(
-                routes,
-                COLLECTION + "/items",
-                this::items,
-                "bbox",
-                "datetime",
-                "unconfirmed",
-                "limit",
-                "after",
-                "snapshot");
+        add(routes, COLLECTION + "/items", this::items);
         add(routes, COLLECTION + "/items/:id", this::item);
     }
 
-    /** The standard asks for status 400 on any parameter that the description does not list. */
-    private static void add(Routes routes, String path, Handler<RoutingContext> handler, String... parameters) {
-        List<String> known =
-                Stream.concat(Stream.of(parameters), Stream.of("f")).toList();
+    private static void add(Routes routes, String path, Handler<RoutingContext> handler) {
         routes.getOrHead(path, Access.READ_IN_AREA, request -> {
-            request.queryParams().forEach((name, value) -> {
-                if (!known.contains(name)) {
-                    throw new ApiException(
-                            400, name + " is not a parameter here; these are: " + String.join(", ", known));
-                }
-                if (name.equals("f") && !value.matches("(?i)(application/)?(geo\\+?)?json")) {
-                    throw new ApiException(400, "f must be json");
-                }
-            });
+            if (!request.request().getParam("f", "json").matches("(?i)(application/)?(geo\\+?)?json")) {
+                throw new ApiException(400, "f must be json");
+            }
             handler.handle(request);
         });
     }

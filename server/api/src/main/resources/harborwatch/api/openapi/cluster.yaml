@@ -63,6 +63,8 @@ paths:
     post:
       operationId: noteExport
       summary: Puts an export in the audit log, with the query as its description. The console calls it before it saves a file
+      parameters:
+        - {name: description, in: query, description: Any parameters., schema: {type: object}}
       responses:
         '200': {description: It is logged., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}

@@ -43,6 +43,7 @@ paths:
                 required: [saved, refused]
                 properties:
                   saved: {type: integer}
+                  unknown_keys: {type: array, maxItems: 20, items: {type: string}, description: Keys that have no effect.}
                   refused:
                     type: array
                     items:

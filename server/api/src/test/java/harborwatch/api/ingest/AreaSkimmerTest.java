@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Cells;
 import harborwatch.model.Thinning;
+import harborwatch.model.UnknownKeys;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Locale;
@@ -83,12 +84,16 @@ class AreaSkimmerTest {
     }
 
     private static IntSet areasOf(String body) {
-        return new JsonBody(body.getBytes(UTF_8)).skim(MOST_AREAS).idsLeft().areas();
+        return new JsonBody(body.getBytes(UTF_8), new UnknownKeys())
+                .skim(MOST_AREAS)
+                .idsLeft()
+                .areas();
     }
 
     private static Integer[] readAreasOf(String body) {
-        return Arrays.stream(
-                        Cells.leavesOf(new JsonBody(body.getBytes(UTF_8)).read().batch()))
+        return Arrays.stream(Cells.leavesOf(new JsonBody(body.getBytes(UTF_8), new UnknownKeys())
+                        .read()
+                        .batch()))
                 .mapToObj(Thinning::areaOf)
                 .toArray(Integer[]::new);
     }

@@ -3,7 +3,12 @@ package harborwatch.api.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ByteWriter;
+import harborwatch.model.DistressLane;
+import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationIds;
+import harborwatch.model.Observations;
+import harborwatch.model.UnknownKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +36,9 @@ class RefusingTest {
         submission.lines().forEach(skim::take);
 
         assertThat(submission.batch().seq[0]).isEqualTo(2);
-        assertThat(new String(new Verdicts(submission.saved(), skim.refuseTheRest(), Map.of()).toReply(), UTF_8))
+        assertThat(new String(
+                        new Verdicts(submission.saved(), skim.refuseTheRest(), Map.of()).toReply(new UnknownKeys()),
+                        UTF_8))
                 .isEqualTo("""
                         {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
                         {"line":4,"reason":"overload","detail":"no time for it"}]}""");
@@ -143,6 +150,21 @@ class RefusingTest {
     }
 
     @Test
+    void aBeaconIsFoundHoweverItIsSpelt() {
+        for (String identity : List.of("MMSI:972000123", " Mmsi: 970 000 001", "974000001", "mmsi:972000123")) {
+            assertThat(distressIn(LINE.formatted(1, ",\"identity\":\"" + identity + "\"")))
+                    .isNotEmpty();
+            var batch = new Observations();
+            int row = batch.add("ais", 1, 0, 0, 0);
+            batch.identityText[row] = identity;
+            byte[] binary = ByteWriter.bytesOf(out -> ObservationCodec.write(out, batch));
+            assertThat(new BinaryBody(binary).skim(0).maybeDistress()).containsExactly(1);
+            assertThat(DistressLane.isDistress(new BinaryBody(binary).read().batch(), 0))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aBodyMayBeCutAnywhereInASign() {
         String body = "y\" \"identity\" : \"mmsi:24\",\"name\":\"\\u00e9\",\"emergency\":null";
         for (int end = 0; end <= body.length(); end++) {
@@ -163,7 +185,7 @@ class RefusingTest {
     }
 
     private static Skim skim(String body) {
-        return new JsonBody(body.getBytes(UTF_8)).skim(Integer.MAX_VALUE);
+        return new JsonBody(body.getBytes(UTF_8), new UnknownKeys()).skim(Integer.MAX_VALUE);
     }
 
     private static ObservationIds savedId() {

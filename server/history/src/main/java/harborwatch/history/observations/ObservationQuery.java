@@ -5,7 +5,9 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Identity;
 import harborwatch.model.PlotBlock;
+import harborwatch.model.TypedIdentity;
 import harborwatch.stream.segment.LaneReader;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -13,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * Asks for the first {@code limit} observations beyond {@code after}, up to and including {@code through}.
  *
  * @param tracks empty for any
- * @param identity the key that the observation itself carries, or {@link Identity#NONE} for any
+ * @param identities empty for any; else the keys of one identity's spellings, of which the observation itself carries one
  * @param sensor empty for any
  * @param onlyLate only late positions are wanted. A node of 0.12.0 gives the others too.
  */
@@ -21,7 +23,7 @@ public record ObservationQuery(
         Cursor after,
         Cursor through,
         LongSet tracks,
-        long identity,
+        LongSet identities,
         String sensor,
         Bbox box,
         int limit,
@@ -31,31 +33,41 @@ public record ObservationQuery(
 
     public ObservationQuery(
             Cursor after, Cursor through, LongSet tracks, long identity, String sensor, Bbox box, int limit) {
-        this(after, through, tracks, identity, sensor, box, limit, false);
+        this(
+                after,
+                through,
+                tracks,
+                identity == Identity.NONE ? LongSet.of() : LongSet.of(identity),
+                sensor,
+                box,
+                limit,
+                false);
     }
 
     /** For the late positions that came after its end, up to a time, and may have been measured before that. */
     public ObservationQuery latecomersUntil(long time) {
         Cursor end = Cursor.before(Math.min(through.time() + ObservationLayout.LATENESS_MS, time + 1));
-        return new ObservationQuery(through, end, tracks, identity, sensor, box, limit, true);
+        return new ObservationQuery(through, end, tracks, identities, sensor, box, limit, true);
     }
 
     /** True if the index finds them, so that little is read. */
     public boolean isIndexed() {
-        return !tracks.isEmpty() || identity != Identity.NONE;
+        return !tracks.isEmpty() || !identities.isEmpty();
     }
 
     public ObservationQuery with(LongSet otherTracks, int otherLimit) {
-        return new ObservationQuery(after, through, otherTracks, identity, sensor, box, otherLimit, onlyLate);
+        return new ObservationQuery(after, through, otherTracks, identities, sensor, box, otherLimit, onlyLate);
     }
 
     public ObservationQuery between(Cursor otherAfter, Cursor otherThrough) {
-        return new ObservationQuery(otherAfter, otherThrough, tracks, identity, sensor, box, limit, onlyLate);
+        return new ObservationQuery(otherAfter, otherThrough, tracks, identities, sensor, box, limit, onlyLate);
     }
 
-    /** Empty for any. */
-    LongSet identities() {
-        return identity == Identity.NONE ? LongSet.of() : LongSet.of(identity);
+    /** Its one form comes first. */
+    public static LongSet keysOf(String identity) {
+        return new LongArraySet(TypedIdentity.spellings(identity).stream()
+                .mapToLong(Identity::keyOf)
+                .toArray());
     }
 
     /** The same for all pages of a read. */
@@ -67,7 +79,7 @@ public record ObservationQuery(
     boolean matches(LaneReader found) {
         return after.compareTo(found.time(), found.sensor(), found.seq()) < 0
                 && (tracks.isEmpty() || tracks.contains(found.track()))
-                && (identity == Identity.NONE || identity == found.identity())
+                && (identities.isEmpty() || identities.contains(found.identity()))
                 && (sensor.isEmpty() || sensor.equals(found.sensor()))
                 && (!onlyLate || found.isLate())
                 && box.contains(found.latE7(), found.lonE7());
@@ -75,7 +87,7 @@ public record ObservationQuery(
 
     /** A bit for each row of a block that matches, apart from its time and place. */
     long candidates(String itsSensor, PlotBlock block) {
-        if (onlyLate || identity != Identity.NONE || !(sensor.isEmpty() || sensor.equals(itsSensor))) {
+        if (onlyLate || !identities.isEmpty() || !(sensor.isEmpty() || sensor.equals(itsSensor))) {
             return 0;
         }
         return tracks.isEmpty() ? -1 : block.rowsOf(tracks);
@@ -85,24 +97,32 @@ public record ObservationQuery(
         after.write(out);
         through.write(out);
         out.putVarint(tracks.size()).putLongs(tracks.toLongArray(), tracks.size());
-        box.write(out.putLong(identity).putString(sensor));
+        box.write(out.putLong(identities.longStream().findFirst().orElse(Identity.NONE))
+                .putString(sensor));
         out.putVarint(limit).putByte(onlyLate ? 1 : 0);
+        identities.longStream().skip(1).forEach(out::putLong);
     }
 
-    /** It must be the last thing in its input, since those of 0.12.0 are shorter. */
+    /** It must be the last thing in its input, since those of earlier releases are shorter. */
     public static ObservationQuery read(ByteReader in) {
         Cursor after = Cursor.read(in);
         Cursor through = Cursor.read(in);
         long[] tracks = new long[in.getCount()];
         in.getLongs(tracks, tracks.length);
-        return new ObservationQuery(
+        var identities = new LongArraySet(new long[] {in.getLong()});
+        identities.remove(Identity.NONE);
+        var query = new ObservationQuery(
                 after,
                 through,
                 new LongOpenHashSet(tracks),
-                in.getLong(),
+                identities,
                 in.getString(),
                 Bbox.read(in),
                 in.getVarintAsInt(),
                 in.remaining() > 0 && in.getByte() != 0);
+        while (in.remaining() > 0) {
+            identities.add(in.getLong());
+        }
+        return query;
     }
 }

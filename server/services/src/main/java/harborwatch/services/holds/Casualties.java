@@ -7,7 +7,6 @@ import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
-import harborwatch.model.Identity;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;
 import harborwatch.model.UntrackedReport;
@@ -76,7 +75,7 @@ record Casualties(History history) implements DistressHolds.Trails {
                     Cursor.before(span.from()),
                     Cursor.before(span.to() + 1),
                     LongSet.of(),
-                    Identity.keyOf(identity),
+                    ObservationQuery.keysOf(identity),
                     "",
                     Bbox.WORLD,
                     ObservationQuery.MAX_LINES,

@@ -11,6 +11,7 @@ import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.Voyage;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -21,6 +22,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,9 @@ public final class NameDirectory implements Names {
             new ArrayList<>(Collections.nCopies(1 << PART_BITS, new Long2ObjectOpenHashMap<>()));
 
     private final List<Consumer<LongList>> listeners = new ArrayList<>();
+    /** By an identity's one form, the other spelling under which a release up to 0.13.0 has stored its name. */
+    private final Map<String, String> oldSpellings = new HashMap<>();
+
     private Table loaded = Table.EMPTY;
     private long bytes;
 
@@ -187,18 +192,26 @@ public final class NameDirectory implements Names {
             pages.onChange(key, table.containsKey(key));
         });
         loaded = table;
+        for (String identity : List.copyOf(changed)) {
+            String form = Identity.needsText(Identity.keyOf(identity)) ? TypedIdentity.inOneForm(identity) : identity;
+            if (!form.equals(identity)
+                    && Stream.of(NAME, CALLSIGN, HULL, VOYAGE).anyMatch(part -> table.containsKey(part + identity))) {
+                oldSpellings.put(form, identity);
+            }
+            changed.add(form);
+        }
         var copies = new Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Name>>();
         var renamed = new LongArrayList();
         for (String identity : changed) {
             long key = Identity.keyOf(identity);
             var part =
                     copies.computeIfAbsent(partOf(key), at -> byIdentity.get(at).clone());
-            String hull = storedText(HULL + identity);
-            String voyage = storedText(VOYAGE + identity);
+            String hull = storedText(HULL, identity);
+            String voyage = storedText(VOYAGE, identity);
             var name = new Name(
                     identity,
-                    storedText(NAME + identity),
-                    storedText(CALLSIGN + identity),
+                    storedText(NAME, identity),
+                    storedText(CALLSIGN, identity),
                     hull == null ? Hull.UNKNOWN : hullOf(hull),
                     voyage == null ? Voyage.UNKNOWN : voyageOf(voyage));
             if (name.saysAnything() ? !name.equals(part.put(key, name)) : part.remove(key) != null) {
@@ -213,8 +226,10 @@ public final class NameDirectory implements Names {
         }
     }
 
-    private @Nullable String storedText(String key) {
-        StoredName stored = StoredName.decode(loaded.get(key));
+    private @Nullable String storedText(String part, String identity) {
+        String spelling =
+                loaded.containsKey(part + identity) ? identity : oldSpellings.getOrDefault(identity, identity);
+        StoredName stored = StoredName.decode(loaded.get(part + spelling));
         return stored == null ? null : stored.text();
     }
 

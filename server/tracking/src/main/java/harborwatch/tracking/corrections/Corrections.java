@@ -287,7 +287,9 @@ public final class Corrections {
                 long identity = text == null ? Identity.NONE : Identity.keyOf(text);
                 // Emptying takes back what a supervisor has set, and else hides what the track sends.
                 boolean takesBack = text == null && (track.label != null || !track.hasIdentity());
-                tracks.labels.set(track, takesBack ? null : new Track.Label(identity, Identity.needsText(identity) ? text : null));
+                tracks.labels.set(
+                        track,
+                        takesBack ? null : new Track.Label(identity, Identity.needsText(identity) ? text : null));
             }
         }
     }
