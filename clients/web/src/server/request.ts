@@ -31,7 +31,7 @@ export const requestIf: typeof request = (url, ...rest) =>
 /**
  * For a reply that never ends. A browser has six connections to a node for all its windows, so six views would hold up
  * every other request. But it keeps those with credentials apart from those without. The page's own files and
- * requests have them only to their own origin, so a view does the opposite. There are no cookies to send either way.
+ * requests have them only to their own origin, so a view does the opposite. A view needs no cookie.
  */
 export function requestView(url: string, token: string, signal: AbortSignal): Promise<Response> {
   return send(url, token, { signal, credentials: new URL(url).origin === location.origin ? 'omit' : 'include' });

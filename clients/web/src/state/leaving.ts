@@ -1,21 +1,21 @@
-/** Signing out, which is done only once the cluster has ended the session of each tab that the person has open. */
+/** Signing out. The cluster ends the person's sessions in this browser, and its open tabs leave without waiting for that. */
 import { effect, signal } from '@preact/signals';
 import { hasStatus, request, requestAny } from '../server/request';
 import { nodesInOrder } from './ask';
+import { fingerprintOf, keepMark, lastSignOutOf, noteSignOutOf } from './browser';
 import { signOut, token } from './session';
-import { leftSessions, type OtherSession, planVisits, resumeVisits, visitNext } from './visits';
 
-const SESSION_KEY = 'harbor-watch-session';
+const WATCH_KEY = 'harbor-watch-session';
 const ENDING_KEY = 'harbor-watch-ending';
 const TIMEOUT_MS = 8000;
 const RETRY_MS = 2000;
+const FOLLOW_EVERY_MS = 500;
 
-/** `signOuts` counts its person's in this browser as it began. A tab that slept through another finds out as it wakes. */
-interface Session {
+/** Who uses this tab, and their last sign-out in this browser as they began. A token that was typed in names no `person`. */
+interface Watch {
   token: string;
-  id: string;
-  person: string;
-  signOuts: number;
+  person?: string;
+  lastSignOut?: string;
 }
 
 interface Ending {
@@ -26,38 +26,29 @@ interface Ending {
 /** The sessions that have been left here, and that the cluster has yet to end. They outlast a reload. */
 export const endings = signal(JSON.parse(sessionStorage.getItem(ENDING_KEY) ?? '[]') as Ending[]);
 
-const keyOf = (person: string) => `harbor-watch-sign-outs:${person}`;
-const signOutsOf = (person: string) => Number(localStorage.getItem(keyOf(person)));
+const holderOf = (watch: Watch) => fingerprintOf(watch.person ?? watch.token);
 
-/** None for a token that was typed in. */
-function ownSession(): Session | undefined {
-  const session = JSON.parse(sessionStorage.getItem(SESSION_KEY) ?? 'null') as Session | null;
-  return session?.token === token.peek() ? session : undefined;
+function ownWatch(): Watch | undefined {
+  const watch = JSON.parse(sessionStorage.getItem(WATCH_KEY) ?? 'null') as Watch | null;
+  return watch?.token === token.peek() ? watch : undefined;
 }
 
 /** What to tell someone whose token the cluster no longer takes. */
 export const whySignedOut = (problem: string) =>
-  ownSession()
-    ? 'Your session has ended. You signed out elsewhere, it ran out, or your account has changed at the provider.'
-    : problem;
+  ownWatch()?.person === undefined
+    ? problem
+    : 'Your session has ended. You signed out elsewhere, it ran out, or your account has changed at the provider.';
 
-export function noteSession(newToken: string, id: string, person: string): void {
-  const session: Session = { token: newToken, id, person, signOuts: signOutsOf(person) };
-  sessionStorage.setItem(SESSION_KEY, JSON.stringify(session));
+export function beginWatch(newToken: string, person?: string): void {
+  const watch: Watch = { token: newToken, person };
+  sessionStorage.setItem(WATCH_KEY, JSON.stringify({ ...watch, lastSignOut: lastSignOutOf(holderOf(watch)) }));
 }
 
 async function end(ending: Ending): Promise<void> {
-  const ask = (method: string) =>
-    requestAny(ending.nodes, (node) =>
-      request(`${node}/v1/session`, ending.token, AbortSignal.timeout(TIMEOUT_MS), undefined, method),
-    );
   try {
-    const reply = await ask('GET').catch((error: unknown) => {
-      // A node of 0.12.0 lists none.
-      if (!hasStatus(error, 405)) throw error;
-    });
-    if (reply && !token.peek()) planVisits(((await reply.json()) as { others: OtherSession[] }).others, ending.nodes);
-    await ask('DELETE');
+    await requestAny(ending.nodes, (node) =>
+      request(`${node}/v1/session`, ending.token, AbortSignal.timeout(TIMEOUT_MS), undefined, 'DELETE'),
+    );
   } catch (error) {
     if (!hasStatus(error, 401)) {
       setTimeout(() => void end(ending), RETRY_MS);
@@ -65,32 +56,33 @@ async function end(ending: Ending): Promise<void> {
     }
   }
   endings.value = endings.peek().filter((each) => each !== ending);
-  visitNext();
 }
 
 function leaveThisTab(): void {
   const ending = { token: token.peek(), nodes: nodesInOrder() };
   endings.value = [...endings.peek(), ending];
-  sessionStorage.removeItem(SESSION_KEY);
+  sessionStorage.removeItem(WATCH_KEY);
   signOut();
   void end(ending);
 }
 
 function followOtherTabs(): void {
-  const session = ownSession();
-  if (session && (session.signOuts < signOutsOf(session.person) || leftSessions().includes(session.id))) leaveThisTab();
+  const watch = ownWatch();
+  if (watch?.person !== undefined) keepMark();
+  const last = watch && lastSignOutOf(holderOf(watch));
+  if (last !== undefined && last !== watch?.lastSignOut) leaveThisTab();
 }
 
 export function leave(): void {
-  const person = ownSession()?.person;
+  const watch = ownWatch();
   leaveThisTab();
-  if (person !== undefined) localStorage.setItem(keyOf(person), String(signOutsOf(person) + 1));
+  if (watch) noteSignOutOf(holderOf(watch));
 }
 
 export function resumeLeaving(): void {
-  resumeVisits();
   effect(() => sessionStorage.setItem(ENDING_KEY, JSON.stringify(endings.value)));
   endings.peek().forEach((ending) => void end(ending));
-  addEventListener('storage', followOtherTabs);
+  token.subscribe((now) => now && !ownWatch() && beginWatch(now));
+  setInterval(followOtherTabs, FOLLOW_EVERY_MS);
   followOtherTabs();
 }

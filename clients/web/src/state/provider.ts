@@ -2,7 +2,8 @@
 import { signal } from '@preact/signals';
 import { explain, request, requestAny } from '../server/request';
 import { nodesInOrder, tellAny } from './ask';
-import { noteSession, resumeLeaving } from './leaving';
+import { markBrowser } from './browser';
+import { beginWatch, resumeLeaving } from './leaving';
 import { signIn, signInProblem, token } from './session';
 
 const KEY = 'harbor-watch-sign-in';
@@ -29,8 +30,12 @@ const base64Url = (bytes: Uint8Array) =>
     .replaceAll('=', '');
 const secret = () => base64Url(crypto.getRandomValues(new Uint8Array(32)));
 
-async function ask<T>(posted?: object): Promise<T> {
-  return (await (await request('/v1/sign-in', '', AbortSignal.timeout(TIMEOUT_MS), posted)).json()) as T;
+/** The page's own node may have died since the page was loaded. */
+async function findOffer(): Promise<{ origin: string; url?: string }> {
+  const living = await requestAny([location.origin, ...nodesInOrder()], (node) =>
+    request(`${node}/v1/sign-in`, '', AbortSignal.timeout(PROBE_MS)),
+  );
+  return { ...((await living.json()) as { url?: string }), origin: new URL(living.url).origin };
 }
 
 const showProblem = (error: unknown) => (signInProblem.value = explain(error));
@@ -38,16 +43,12 @@ const showProblem = (error: unknown) => (signInProblem.value = explain(error));
 export const goToProvider = () => void leaveForProvider().catch(showProblem);
 
 async function leaveForProvider(): Promise<void> {
-  // The provider returns to the page's own address, whose node may have died since the page was loaded.
-  const living = await requestAny([location.origin, ...nodesInOrder()], (node) =>
-    request(`${node}/v1/sign-in`, '', AbortSignal.timeout(PROBE_MS)),
-  );
-  const { origin } = new URL(living.url);
+  const { origin, url } = await findOffer();
+  // The provider returns to the page's own address, so that must be a living node's.
   if (origin !== location.origin) {
     location.assign(`${origin}/?${GO_ON}${location.hash}`);
     return;
   }
-  const { url } = (await living.json()) as { url?: string };
   if (!url) throw new Error('This cluster has no provider to sign in with.');
   const attempt: Attempt = { state: secret(), verifier: secret(), view: location.hash };
   const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(attempt.verifier));
@@ -71,10 +72,13 @@ async function comeBack(answer: URLSearchParams): Promise<void> {
   location.hash = attempt.view;
   const code = answer.get('code');
   if (code === null) throw new Error(`The provider said: ${answer.get('error_description') ?? answer.get('error')}`);
-  const session = await ask<{ token: string }>({ code, verifier: attempt.verifier, redirect_uri: PAGE });
+  markBrowser();
+  const proof = { code, verifier: attempt.verifier, redirect_uri: PAGE };
+  const reply = await request('/v1/sign-in', '', AbortSignal.timeout(TIMEOUT_MS), proof);
+  const session = (await reply.json()) as { token: string };
   const caller = await request('/v1/whoami', session.token, AbortSignal.timeout(TIMEOUT_MS));
-  const { id, name } = (await caller.json()) as { id: string; name: string };
-  noteSession(session.token, id, name);
+  const { name } = (await caller.json()) as { name: string };
+  beginWatch(session.token, name);
   signIn(session.token);
 }
 
@@ -91,7 +95,7 @@ export function startSignIn(): void {
     goToProvider();
   }
   // Without an answer, the last offer stands, and so does the field for a token.
-  token.subscribe(() => void ask<{ url?: string }>().then(({ url }) => (providerUrl.value = url), console.warn));
+  token.subscribe(() => void findOffer().then(({ url }) => (providerUrl.value = url), console.warn));
   // A session outlasts seventy of these that fail.
   setInterval(() => void (token.peek() && tellAny('POST', '/v1/session').catch(console.warn)), RENEW_EVERY_MS);
 }

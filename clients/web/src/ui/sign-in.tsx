@@ -2,7 +2,6 @@ import { useRef } from 'preact/hooks';
 import { endings } from '../state/leaving';
 import { goToProvider, isFinishing, providerUrl } from '../state/provider';
 import { signIn, signInProblem } from '../state/session';
-import { visits } from '../state/visits';
 import { Modal } from './modal';
 
 export function SignIn() {
@@ -21,12 +20,6 @@ export function SignIn() {
             The cluster has not yet confirmed the sign-out. Keep this tab open, and it will go on trying.
           </p>
         )}
-        {Object.keys(visits.value).map((origin) => (
-          <p key={origin} role="status">
-            Any tab that you opened at {new URL(origin).host} is signed out once that address answers. If it does not,
-            sign out in that tab.
-          </p>
-        ))}
         {url && (
           <button type="button" class="primary" onClick={goToProvider}>
             Sign in at {new URL(url).hostname}

@@ -130,6 +130,42 @@ test("so it does the tabs that have other nodes' pages", async () => {
   expect(await statusOf(elsewhere, '/v1/tracks')()).toBe(200);
 });
 
+test('and those that are closed, or whose node is dead, which then still offer the provider', async () => {
+  const stranded = await onWatch(3);
+  const closed = await onWatch(1, stranded.context());
+  const tokens = [await tokenOf(stranded), await tokenOf(closed)];
+  await closed.close();
+  desk.cluster.signal(3, 'SIGSTOP');
+  try {
+    const page = await onWatch(2, stranded.context());
+    await click(page, 'Sign out');
+    await soon(levelOf(await enterAs('mate', page))).toBe('live');
+
+    for (const token of tokens) await soon(statusOf(token, '/v1/tracks')).toBe(401);
+    await soon(textOf(stranded, '.sign-in')).toContain('Sign in at 127.0.0.1');
+    expect(await statusOf(await tokenOf(page), '/v1/tracks')()).toBe(200);
+  } finally {
+    desk.cluster.signal(3, 'SIGCONT');
+  }
+});
+
+test("signing out of a token's link leaves its other tabs too, until it is opened again", async () => {
+  const profile = await desk.profile(LAPTOP);
+  const openLink = async (node: number) => {
+    const page = await profile.newPage();
+    await page.goto(`${desk.cluster.url(node)}/#token=${desk.cluster.token}`);
+    await soon(levelOf(page)).toBe('live');
+    return page;
+  };
+  const [page, ...others] = [await openLink(1), await openLink(1), await openLink(2)];
+  await click(page, 'Sign out');
+
+  for (const other of others) await soon(() => tokenOf(other)).toBe('');
+  const again = await openLink(2);
+  await delay(1500);
+  expect(await tokenOf(again)).toBe(desk.cluster.token);
+});
+
 test('a change of role reaches an open page, which also says why a session may have ended', async () => {
   const page = await signInAs('mate');
   await soon(textOf(page, '.top .officer')).toBe('mate');

@@ -9,10 +9,12 @@ import harborwatch.api.http.Routes;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Grant;
 import harborwatch.services.access.Role;
+import harborwatch.services.signin.Browser;
 import harborwatch.services.signin.Group;
 import harborwatch.services.signin.Provider;
 import harborwatch.services.signin.ProviderSetting;
 import harborwatch.services.signin.Sessions;
+import io.vertx.core.http.Cookie;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.util.List;
@@ -20,12 +22,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Sign-in through OpenID Connect, with a code and PKCE. The page holds the verifier, so any node can finish a sign-in, with no cookie. */
+/** Sign-in through OpenID Connect, with a code and PKCE. The page holds the verifier, so any node can finish a sign-in. */
 public final class SignInEndpoints implements Endpoints {
     private static final String PROVIDER = "/v1/sign-in/provider";
+    private static final String BROWSER_COOKIE = "harbor-watch-browser";
+    private static final Pattern PAGE = Pattern.compile("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d+)?/");
 
     private record Offer(@Nullable URI url) {}
 
@@ -128,19 +134,26 @@ public final class SignInEndpoints implements Endpoints {
         String code = body.path("code").stringValue("");
         String verifier = body.path("verifier").stringValue("");
         String page = body.path("redirect_uri").stringValue("");
-        if (code.isBlank()
-                || !verifier.matches("[\\w.~-]{43,128}")
-                || !page.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:]+])(:\\d+)?/")) {
+        Matcher address = PAGE.matcher(page);
+        if (code.isBlank() || !verifier.matches("[\\w.~-]{43,128}") || !address.matches()) {
             throw new ApiException(
                     400,
                     "this needs the provider's code, the verifier of 43 to 128 characters, and the page's redirect_uri");
         }
         String from = request.request().remoteAddress().hostAddress();
+        Cookie mark = request.request().getCookie(BROWSER_COOKIE);
+        Browser browser = mark == null
+                ? null
+                : Browser.of(
+                        address.group(1),
+                        mark.getValue(),
+                        from,
+                        String.valueOf(request.request().getHeader("User-Agent")));
         CompletableFuture<Void> turn = signIns.enter(from);
         request.addEndHandler(_ -> turn.cancel(false));
         CompletableFuture<Sessions.Opened> opened = turn.thenComposeAsync(
                 _ -> CompletableFuture.completedFuture(page)
-                        .thenCompose(address -> sessions.open(code, verifier, URI.create(address)))
+                        .thenCompose(text -> sessions.open(code, verifier, URI.create(text), browser))
                         .whenComplete((_, _) -> signIns.leave(from)),
                 Sessions.WAITING);
         Replies.when(
@@ -153,9 +166,7 @@ public final class SignInEndpoints implements Endpoints {
     /** A token that an admin issued is not its holder's to end, so its sectors would not lapse by themselves. */
     private void signOut(RoutingContext request) {
         Grant caller = Routes.caller(request);
-        replyAfter(
-                request,
-                caller.isSession() ? sessions.end(caller, "its person signed out") : leaveSectors.apply(caller));
+        replyAfter(request, caller.isSession() ? sessions.signOut(caller) : leaveSectors.apply(caller));
     }
 
     private static void replyAfter(RoutingContext request, CompletableFuture<Void> done) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * What browsers may do with this server. The page may call any node, so that it can move when its own fails. No
- * other site may call or frame it. There are no cookies, so another site has no sign-in to borrow.
+ * other site may call or frame it. No cookie grants anything, so another site has no sign-in to borrow.
  */
 final class BrowserPolicy {
     private final ApiConfig config;
@@ -24,7 +24,7 @@ final class BrowserPolicy {
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
         String origin = request.request().getHeader(HttpHeaders.ORIGIN);
         if (origin != null && nodeOrigins().anyMatch(origin::equals)) {
-            // Nodes read no cookies. The console's view asks with credentials only to get connections of its own.
+            // The console's view asks with credentials only to get connections of its own.
             response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
                     .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, "ETag")
                     .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");

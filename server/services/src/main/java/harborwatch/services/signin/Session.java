@@ -27,8 +27,15 @@ record Session(
     /**
      * @param page the address of the console that signed in
      * @param leap the registry's last at that time
+     * @param browser null if it showed no mark, as a program does not
      */
-    record Start(URI page, long leap) {}
+    record Start(URI page, long leap, @Nullable Browser browser) {}
+
+    boolean sharesBrowserWith(Session other) {
+        Browser own = start == null ? null : start.browser;
+        Browser theirs = other.start == null ? null : other.start.browser;
+        return subject.equals(other.subject) && own != null && theirs != null && own.mayBe(theirs);
+    }
 
     static Session decode(String row) {
         return Json.MAPPER.readValue(row, Session.class);

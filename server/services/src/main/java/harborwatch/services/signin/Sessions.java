@@ -87,7 +87,7 @@ public final class Sessions {
                 .keySet());
     }
 
-    /** The same person's other sessions. Only a browser can tell which of them it has. */
+    /** The same person's other sessions. */
     public List<Other> beside(Grant grant) {
         Map<String, Session> all = Maps.transformValues(registry.table(Session.TABLE), Session::decode);
         Session own = all.get(grant.hash());
@@ -118,10 +118,10 @@ public final class Sessions {
         return registry.update(SETTING, Map.of(), Set.of(PROVIDER));
     }
 
-    public CompletableFuture<Opened> open(String code, String verifier, URI page) {
+    public CompletableFuture<Opened> open(String code, String verifier, URI page, @Nullable Browser browser) {
         Provider provider =
                 provider().orElseThrow(() -> new ApiException(404, "this cluster has no provider to sign in with"));
-        return CompletableFuture.supplyAsync(() -> redeem(provider, code, verifier, page), WAITING);
+        return CompletableFuture.supplyAsync(() -> redeem(provider, code, verifier, page, browser), WAITING);
     }
 
     public CompletableFuture<Void> renew(Grant grant) {
@@ -129,6 +129,24 @@ public final class Sessions {
         return grant.isSession() && expiresAt - grant.expiresAt() > RENEWAL_MS
                 ? tokens.replace(grant, grant.until(expiresAt))
                 : CompletableFuture.allOf();
+    }
+
+    /** Ends a session and its person's others in the same browser. Its own goes last, so that it can try again. */
+    public CompletableFuture<Void> signOut(Grant grant) {
+        return registry.sync()
+                .thenCompose(_ -> CompletableFuture.allOf(inBrowserOf(grant)
+                        .map(other -> end(other, "its person signed out in another tab"))
+                        .toArray(CompletableFuture[]::new)))
+                .thenCompose(_ -> end(grant, "its person signed out"));
+    }
+
+    private Stream<Grant> inBrowserOf(Grant grant) {
+        Map<String, Session> all = Maps.transformValues(registry.table(Session.TABLE), Session::decode);
+        Session own = all.get(grant.hash());
+        return all.entrySet().stream()
+                .filter(row ->
+                        own != null && !row.getKey().equals(grant.hash()) && own.sharesBrowserWith(row.getValue()))
+                .flatMap(row -> Stream.ofNullable(tokens.withHash(row.getKey())));
     }
 
     /** The next review tells the provider. */
@@ -145,7 +163,7 @@ public final class Sessions {
         }
     }
 
-    private Opened redeem(Provider provider, String code, String verifier, URI page) {
+    private Opened redeem(Provider provider, String code, String verifier, URI page, @Nullable Browser browser) {
         try {
             Provider.Word word = provider.redeem(code, verifier, page)
                     .orElseThrow(() -> new ApiException(401, "the provider did not accept this sign-in; try again"));
@@ -153,7 +171,7 @@ public final class Sessions {
             if (word.idToken() == null || refreshToken == null) {
                 throw new ApiException(424, "the provider must give an ID token and a refresh token");
             }
-            return admit(provider, provider.personIn(word), refreshToken, page);
+            return admit(provider, provider.personIn(word), refreshToken, page, browser);
         } catch (IOException e) {
             LOG.warn(
                     "sign-in-failed provider=\"{}\" cause={}",
@@ -163,7 +181,8 @@ public final class Sessions {
         }
     }
 
-    private Opened admit(Provider provider, Provider.Person person, String refreshToken, URI page) {
+    private Opened admit(
+            Provider provider, Provider.Person person, String refreshToken, URI page, @Nullable Browser browser) {
         Group rights = provider.setting()
                 .rightsOf(person.groups())
                 .orElseThrow(() -> new ApiException(403, "none of your groups has a role here"));
@@ -181,7 +200,7 @@ public final class Sessions {
                 refreshToken,
                 nowMs,
                 null,
-                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS))));
+                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS)), browser));
         registry.update(Session.TABLE, Map.of(grant.hash(), session.encode()), Set.of())
                 .join();
         tokens.add(grant).join();

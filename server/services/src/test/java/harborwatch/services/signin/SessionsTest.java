@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,26 @@ final class SessionsTest {
             assertThatThrownBy(this::signIn).hasCauseInstanceOf(ApiException.class);
         }
         assertThat(tokens.all()).noneMatch(Grant::isSession);
+    }
+
+    @Test
+    void aSignOutEndsThePersonsSessionsInThatBrowserAtEveryHostAndNoOthers() throws JOSEException {
+        Browser desk = Browser.of("one.example", "a", "10.0.0.1", "Firefox");
+        String own = signIn(desk);
+        List<String> otherTabs = List.of(signIn(desk), signIn(Browser.of("two.example", "b", "10.0.0.1", "Firefox")));
+        List<String> elsewhere = List.of(
+                signIn(Browser.of("one.example", "c", "10.0.0.1", "Firefox")),
+                signIn(Browser.of("two.example", "d", "10.0.0.2", "Firefox")),
+                signIn());
+        answerWith(signed(claims("north").subject("relief"), key));
+        String relief = signIn(desk);
+
+        sessions.signOut(grantOf(own)).join();
+
+        assertThat(tokens.isValid(own)).isFalse();
+        assertThat(otherTabs).noneMatch(tokens::isValid);
+        assertThat(elsewhere).allMatch(tokens::isValid);
+        assertThat(tokens.isValid(relief)).isTrue();
     }
 
     @Test
@@ -418,7 +439,11 @@ final class SessionsTest {
     }
 
     private String signIn() {
-        return sessions.open("code", VERIFIER, URI.create(issuer))
+        return signIn(null);
+    }
+
+    private String signIn(@Nullable Browser browser) {
+        return sessions.open("code", VERIFIER, URI.create(issuer), browser)
                 .join()
                 .grant()
                 .hash();
