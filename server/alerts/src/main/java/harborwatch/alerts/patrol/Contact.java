@@ -38,6 +38,10 @@ final class Contact {
     @Nullable
     String receiver;
 
+    /** What the tracker says instead, for one that fell silent before any rule listened. Null until it is asked. */
+    @Nullable
+    List<String> earlierReceivers;
+
     long receivedMs;
     /** How often others have named it since. */
     int namingsByOthers;

@@ -34,6 +34,8 @@ record Encounter(
     private static final double DEFAULT_CPA_M = 30;
     private static final double CLOSING_FOR_S = 10;
     private static final double SEA_ROOM_S = 10;
+    /** About the 4,000 ft within which one aircraft is not "well clear" of another. */
+    private static final double MOST_AIR_ROOM_M = 1_200;
     /** The ship types of tugs, pilots and port tenders. */
     private static final Set<Integer> TENDERS = Set.of(31, 32, 50, 52, 53);
 
@@ -119,7 +121,7 @@ record Encounter(
             return truth != Truth.NO && areLevelWithin(0, 0) ? truth : Truth.NO;
         }
         // They are close for a while on either side of their closest point.
-        double nearM = isLeftToUs(rule) ? hullsM(book) : rule.limit(Limit.CPA_M, 0);
+        double nearM = isLeftToUs(rule) ? defaultCpaM(book) : rule.limit(Limit.CPA_M, 0);
         double closeS = tcpaS
                 * Math.sqrt(Math.max(0, nearM * nearM - cpaM * cpaM) / Math.max(1, rangeM * rangeM - cpaM * cpaM));
         double untilS = Math.min(tcpaS + closeS, Math.max(tcpaS, rule.limit(Limit.TCPA_S, DEFAULT_TCPA_S)));
@@ -151,7 +153,7 @@ record Encounter(
                 || tcpaS * closingMps > (1.5 * soonS + 10) * Math.max(0, closingMps + swingMps)) {
             return Truth.NO;
         }
-        double nearM = isLeftToUs(rule) ? hullsM(book) : rule.limit(Limit.CPA_M, 0);
+        double nearM = isLeftToUs(rule) ? defaultCpaM(book) : rule.limit(Limit.CPA_M, 0);
         if (cpaM > nearM + Math.max(50, nearM / 4) + (noiseMps / 2 + swingMps) * tcpaS) {
             return Truth.NO;
         }
@@ -172,6 +174,27 @@ record Encounter(
 
     private static double alongsideMps(Pose pose, Rulebook book) {
         return TENDERS.contains(book.hullOf(pose.identity).shipType()) ? ALONGSIDE_MPS : 0;
+    }
+
+    /** How near an aircraft may come to what else flies. It is 0 for any other craft. */
+    static double airRoomM(Pose pose) {
+        return isAloft(pose) && pose.couldBe(Kind.AIRCRAFT)
+                ? Math.min(MOST_AIR_ROOM_M, DEFAULT_CPA_M + pose.speedMps() * SEA_ROOM_S)
+                : 0;
+    }
+
+    /** At a known height. Two of unknown heights may be flight levels apart. */
+    private static boolean isAloft(Pose pose) {
+        return pose.kind != Kind.VESSEL && !Float.isNaN(pose.altM) && !pose.couldBe(Kind.VESSEL);
+    }
+
+    /** Of two aircraft the slower counts, since that may be waiting beside a runway. */
+    private double defaultCpaM(Rulebook book) {
+        if (!isAloft(one) || !isAloft(other)) {
+            return hullsM(book);
+        }
+        double lesserM = Math.min(airRoomM(one), airRoomM(other));
+        return Math.max(hullsM(book), lesserM > 0 ? lesserM : Math.max(airRoomM(one), airRoomM(other)));
     }
 
     /** An antenna can be at either end of its hull, and two ships that are both under way need sea room. */

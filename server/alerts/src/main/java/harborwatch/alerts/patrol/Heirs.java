@@ -43,6 +43,10 @@ public final class Heirs {
         return fleet.neighbourWith(heir);
     }
 
+    Fleet fleet() {
+        return fleet;
+    }
+
     private Long2LongMap link() {
         var links = new Long2LongOpenHashMap(changes.size());
         for (int row = 0; row < changes.size(); row++) {

@@ -155,6 +155,7 @@ public final class Patrol {
             contacts.noteUnreadUntil(nowMs);
         }
         judge.beginStep(edition, nowMs);
+        transponders.beginStep(heirs.fleet());
         bearers.beginStep(nowMs);
         if (isFirst) {
             docket.loadEnded();

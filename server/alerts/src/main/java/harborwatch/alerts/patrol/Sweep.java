@@ -46,18 +46,19 @@ final class Sweep {
         for (int i = 0; i < count; i++) {
             S2Point from = unsorted[i].place();
             S2Point to = unsorted[i].placeAt(untilMs);
+            // A float is good to half a metre here.
+            double marginM = Math.max(withinM / 2, Encounter.airRoomM(unsorted[i].pose())) + 1;
             for (int axis = 0; axis < 3; axis++) {
-                // A float is good to half a metre here.
-                lows[axis][i] = (float) (Math.min(from.get(axis), to.get(axis)) - withinM / 2 - 1);
-                highs[axis][i] = (float) (Math.max(from.get(axis), to.get(axis)) + withinM / 2 + 1);
+                lows[axis][i] = (float) (Math.min(from.get(axis), to.get(axis)) - marginM);
+                highs[axis][i] = (float) (Math.max(from.get(axis), to.get(axis)) + marginM);
                 velocities[axis][i] = (float) unsorted[i].velocity().get(axis);
             }
             for (int part = 1; unsorted[i].pose().turn != null && part <= PARTS_OF_A_TURN; part++) {
                 long fromMs = unsorted[i].pose().timeMs;
                 S2Point turned = unsorted[i].placeAfterTurningAt(fromMs + (untilMs - fromMs) * part / PARTS_OF_A_TURN);
                 for (int axis = 0; axis < 3; axis++) {
-                    lows[axis][i] = (float) Math.min(lows[axis][i], turned.get(axis) - withinM / 2 - 1);
-                    highs[axis][i] = (float) Math.max(highs[axis][i], turned.get(axis) + withinM / 2 + 1);
+                    lows[axis][i] = (float) Math.min(lows[axis][i], turned.get(axis) - marginM);
+                    highs[axis][i] = (float) Math.max(highs[axis][i], turned.get(axis) + marginM);
                 }
             }
         }

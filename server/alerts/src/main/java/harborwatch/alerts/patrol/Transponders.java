@@ -1,5 +1,7 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.model.alert.Fleet;
+import java.util.List;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Limit;
@@ -40,12 +42,17 @@ final class Transponders {
     private final Contacts contacts;
     private final Receivers receivers;
     private final Replies replies;
+    private Fleet fleet = Fleet.UNKNOWN;
 
     Transponders(Holds holds, Contacts contacts, Receivers receivers, Replies replies) {
         this.holds = holds;
         this.contacts = contacts;
         this.receivers = receivers;
         this.replies = replies;
+    }
+
+    void beginStep(Fleet current) {
+        fleet = current;
     }
 
     void listen(TrackedObservations observations) {
@@ -73,13 +80,11 @@ final class Transponders {
             }
             return;
         }
-        String receiver = contact.receiver;
         boolean isUnderWay = !rule.limits().containsKey(Limit.AFTER_S) && isUnderWay(contact, rule, hold, bearing);
         // The row's time of hearing is cut to the second.
         long afterMs = Math.max(2_000, rule.afterMs(isUnderWay ? SILENCE_S : SILENCE_AT_REST_S));
         long dueInMs = heardMs + afterMs - pose.timeMs;
-        if (receiver == null
-                || heardMs == Sources.NEVER
+        if (heardMs == Sources.NEVER
                 || dueInMs > Math.min(ASK_AHEAD_MS, afterMs / 2)
                 || !bearing.isInside()
                 || pose.timeMs - pose.seenMs > HELD_BY_RADAR_MS) {
@@ -87,14 +92,25 @@ final class Transponders {
         }
         // A false position can lie in any shard's cells, and only that shard knows that the ship is still heard.
         boolean isDue = dueInMs <= -1_000 && (dueInMs <= -AWAITS_SHARDS_MS || replies.areAllInTouch());
-        if (isDue && receivers.hasHeardOthers(receiver, heardMs, afterMs, pose.timeMs)) {
+        List<String> own = receiversOf(contact);
+        if (isDue && own.stream().anyMatch(sensor -> receivers.hasHeardOthers(sensor, heardMs, afterMs, pose.timeMs))) {
             holds.drop(contact, contact.hold(rule.key(), 0), false);
             Hold begun = holds.begin(contact, rule.key(), 0);
             begun.sinceMs = heardMs + afterMs;
             holds.raise(contact, rule, begun, null);
         } else {
-            receivers.askAfter(receiver);
+            own.forEach(receivers::askAfter);
         }
+    }
+
+    private List<String> receiversOf(Contact contact) {
+        if (contact.receiver != null) {
+            return List.of(contact.receiver);
+        }
+        if (contact.earlierReceivers == null) {
+            contact.earlierReceivers = fleet.receiversOf(contact.pose.track);
+        }
+        return contact.earlierReceivers;
     }
 
     /** Whether a ship that has long been silent has sailed meanwhile. One rough plot can give a ship at anchor any speed. */

@@ -101,6 +101,18 @@ final class EvidenceTest {
         assertAlerts(1, 1);
     }
 
+    /** Only the receiver "ais" goes on hearing others. */
+    @ParameterizedTest
+    @CsvSource({"ais,1", "dead,0"})
+    void aShipThatFellSilentBeforeTheFirstRuleIsCalledDarkIfItsReceiverWorks(String receiver, int alerts) {
+        lookout.runUntil(10, 2, _ -> ship.sendsAFixTo(receiver));
+        lookout.runUntil(100, 2, _ -> {});
+        order(Cause.DARK, Map.of(Limit.AFTER_S, 60.0));
+        lookout.runUntil(170, 2, _ -> {});
+
+        assertAlerts(alerts, alerts);
+    }
+
     @Test
     void theAlarmEndsOnceTheAnchorHoldsThoughTheShipSheers() {
         order(Cause.DRAG, Map.of());
@@ -286,6 +298,36 @@ final class EvidenceTest {
                 lookout.takeOver();
             }
         });
+        assertAlerts(alerts, alerts);
+    }
+
+    /** They fly towards each other at one height, and pass at 100 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "200,AIRCRAFT,200,0,1",
+        "200,AIRCRAFT,200,1000,1",
+        "200,AIRCRAFT,200,1500,0",
+        "50,AIRCRAFT,50,400,1",
+        "50,UNKNOWN,50,400,1",
+        "50,DRONE,0,400,1",
+        "50,DRONE,0,700,0",
+        "70,AIRCRAFT,0,150,0"
+    })
+    void anAircraftNeedsMoreRoomThanAShip(float mps, Kind kind, float othersMps, int asideM, int alerts) {
+        order(Cause.COLLISION, Map.of());
+        Track other = lookout.track();
+        ship.kind = Kind.AIRCRAFT;
+        other.kind = kind;
+        ship.altM = 400;
+        other.altM = 400;
+        ship.eastMps = mps;
+        other.eastMps = -othersMps;
+        other.northM = asideM;
+        lookout.runUntil(40, 1, second -> {
+            ship.eastM = mps * (second - 100);
+            other.eastM = othersMps * (100 - second);
+        });
+
         assertAlerts(alerts, alerts);
     }
 

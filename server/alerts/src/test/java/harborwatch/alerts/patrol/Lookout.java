@@ -1,5 +1,7 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.model.Emergency;
+import harborwatch.model.alert.Craft;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Globe;
@@ -55,6 +57,26 @@ final class Lookout implements Alerter {
     private Patrol patrol = newPatrol();
     private double second;
 
+    private final Fleet fleet = new Fleet() {
+        @Override
+        public @Nullable Craft craft(long track) {
+            return null;
+        }
+
+        @Override
+        public List<Craft> answeringTo(long identity) {
+            return List.of();
+        }
+
+        @Override
+        public void mark(long track, Emergency emergency, long heardMs) {}
+
+        @Override
+        public List<String> receiversOf(long track) {
+            return List.copyOf(tracks.get((int) track - 1).receivers);
+        }
+    };
+
     final class Track {
         final long id = tracks.size() + 1L;
         String identity = "mmsi:24000000" + id;
@@ -69,14 +91,20 @@ final class Lookout implements Alerter {
         boolean hasEnded;
         boolean hasParted;
         private long heardMs;
+        private final Set<String> receivers = new HashSet<>();
 
         /** In the next step. */
         void isNamedBy(String sensor) {
             hear(sensor, identity, id);
+            receivers.add(sensor);
         }
 
         void sendsAFix() {
-            isNamedBy("ais");
+            sendsAFixTo("ais");
+        }
+
+        void sendsAFixTo(String receiver) {
+            isNamedBy(receiver);
             heardMs = msAt(second);
         }
 
@@ -147,7 +175,7 @@ final class Lookout implements Alerter {
             hear("ais", "mmsi:249999999", 0);
             var changes = new TrackRows();
             tracks.forEach(track -> track.write(changes));
-            patrol.step(changes, applied, new Heirs(changes, List.of(), Fleet.UNKNOWN), msAt(second + lagS));
+            patrol.step(changes, applied, new Heirs(changes, List.of(), fleet), msAt(second + lagS));
             var _ = tables.takeChanges();
             committed.apply(changes);
             applied.clear();

@@ -182,6 +182,7 @@ components:
             the surface or 150 m from 600 m up, at their present rates of climb.
             Without it, the limit is 30 m, half the longer hull, and what the slower
             ship sails in 10 s; the danger must last 10 s; and a tug or pilot may come alongside at 3 m/s.
+            For an aircraft and another craft in the air, it is 30 m and what the slower aircraft flies in 10 s, up to 1,200 m.
         tcpa_s: {type: number, description: For collision.}
         within_m: {type: number, description: For meet and loiter.}
     WatchList:

@@ -32,6 +32,11 @@ public interface Fleet {
         return OptionalInt.empty();
     }
 
+    /** The sensors that have heard a track's transponder, and seldom another. It takes a search. */
+    default List<String> receiversOf(long track) {
+        return List.of();
+    }
+
     /** Those that send this identity, or have been given it. */
     List<Craft> answeringTo(long identity);
 

@@ -1,5 +1,6 @@
 package harborwatch.tracking.rows;
 
+import harborwatch.tracking.sensor.Sensors;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Shows our own tracks to the alerts, and takes their word on which are casualties. */
 public final class OwnFleet implements Fleet {
     private final Tracks tracks;
+    private final Sensors sensors;
     private final Changes changes;
     private final List<Track> marked = new ArrayList<>();
 
-    public OwnFleet(Tracks tracks, Changes changes) {
+    public OwnFleet(Tracks tracks, Sensors sensors, Changes changes) {
+        this.sensors = sensors;
         this.tracks = tracks;
         this.changes = changes;
     }
@@ -36,6 +39,12 @@ public final class OwnFleet implements Fleet {
     public OptionalInt neighbourWith(long id) {
         Track track = id == 0 ? null : tracks.withId(id);
         return track != null && track.isGhost() ? OptionalInt.of(track.ghostOf) : OptionalInt.empty();
+    }
+
+    @Override
+    public List<String> receiversOf(long id) {
+        Track track = tracks.withId(id);
+        return track == null ? List.of() : sensors.namesAmong(track.transponder.receivers);
     }
 
     @Override
