@@ -1,14 +1,11 @@
-# A zone that is put or redrawn just as a shard changes its worker can call a ship that passed there shortly before, or miss one in a part that it lost
+# A zone that was put or redrawn just as a shard changed its worker called ships that had passed there before, and missed those in a part that it lost
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a review of the fix for redrawn zones
-- Test: `EvidenceTest.norIfTheNextWorkerIsTheFirstToGetTheZone`
+- Test: `EvidenceTest.norIfTheNextWorkerIsTheFirstToGetTheZone`, `EvidenceTest.aZoneThatChangesInAnOutageJudgesEachPartOfAWayAsItWasThen`, `EditionsTest`
 
-A shard [notes each change of a zone](redrawn-zone-after-takeover.md) as its worker gets it. A new worker cannot tell when the zones that it finds were confirmed, since a zone has no time of its own.
-It then judges a ship's way since its last report by them alone. The same goes for these:
+A shard [noted each change of a zone](redrawn-zone-after-takeover.md) as its worker got it, and a new worker could not tell when the zones that it found were confirmed.
+On three real nodes, 5 to 8 of the 8 ships whose worker had changed were misjudged, in three runs of four.
 
-- The old shapes of 15 minutes take over 256 KB, which is 16,000 corners or some 2,000 circles. The rest are only in the worker's memory, up to a million edges.
-- The ship's last update was under 30 s older than the change, and its track has changed worker since.
-
-Taking the new worker's first step for the zones' time would hide every passage during an outage. Left to try: a time in each stored zone.
+Each zone now [has its own history](../zone-history.md).

@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.alerts.rules.Puts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -737,7 +738,8 @@ final class RuleAlertsTest {
     }
 
     private void order(Order... all) {
-        Arrays.fill(coast.rules, new Edition(new Rulebook(List.of(all), Names.NONE), ++edition));
+        Arrays.fill(coast.rules, Puts.after(coast.rules[2], List.of(all), coast.nowMs));
+        edition++;
         coast.step();
     }
 

@@ -164,7 +164,7 @@ public final class Node implements Closeable {
                 () -> copy.get().topology().members().keySet(),
                 shards,
                 names,
-                new Editions(copy, names));
+                new Editions(copy, names, clock));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
         var metrics = new PrometheusRegistry();
         links.register(metrics);

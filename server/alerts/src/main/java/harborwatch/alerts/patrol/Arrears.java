@@ -22,26 +22,25 @@ import org.jspecify.annotations.Nullable;
 final class Arrears {
     private static final int MOST_TRACKS = 100_000;
 
-    /** Of the row with the version of the rules that have judged the ways. No track has this id. */
+    /** Of the row with the version of the rules that have judged the ways, and the time of their newest. No track has this id. */
     private static final TableRow.Key JUDGED_BY = new TableRow.Key(Table.ARREARS, 0, 0);
 
     private final int shard;
     private final Tables tables;
     private final Ways ways;
-    private final Debuts debuts;
     private final Alerter alerter;
     private final Budget budget;
     private final SequencedMap<Long, Contact> byTrack = new LinkedHashMap<>();
     private @Nullable Edition lacking;
+    private long newestRuleMs;
     private @Nullable Edition missed;
 
     /** The first that this worker has judged a kept way by. Without one, no entry of a list is known to be missed. */
     private @Nullable Rulebook oldestBook;
 
-    Arrears(int shard, Tables tables, Debuts debuts, Alerter alerter, Budget budget) {
+    Arrears(int shard, Tables tables, Alerter alerter, Budget budget) {
         this.shard = shard;
         this.tables = tables;
-        this.debuts = debuts;
         this.alerter = alerter;
         this.budget = budget;
         ways = Ways.onShard(shard, tables);
@@ -69,7 +68,7 @@ final class Arrears {
         tables.put(TableRow.onShard(
                 JUDGED_BY,
                 shard,
-                new ByteWriter(Long.BYTES).putLong(lacking.version()).toBytes()));
+                new ByteWriter(2 * Long.BYTES).putLong(lacking.version()).putLong(newestRuleMs).toBytes()));
         ways.add(copy, judged.pose);
         budget.write(Ways.BYTES_OF_A_ROW);
     }
@@ -80,6 +79,9 @@ final class Arrears {
      * @param carryOn takes a track's holds, unless the track has gone
      */
     void step(Edition edition, boolean isUpToDate, long nowMs, Predicate<Contact> carryOn) {
+        if (!isUpToDate && !edition.equals(lacking)) {
+            newestRuleMs = edition.book().newestRuleMs();
+        }
         lacking = isUpToDate ? null : edition;
         TableRow judgedBy = isUpToDate && !isEmpty() ? tables.get(JUDGED_BY) : null;
         if (judgedBy == null) {
@@ -88,9 +90,11 @@ final class Arrears {
         }
         if (missed == null) {
             Rulebook listedBy = oldestBook == null ? edition.book() : oldestBook;
-            missed = new Edition(
-                    edition.book().partWith(debuts.newerThan(new ByteReader(judgedBy.payload()).getLong()), listedBy),
-                    edition.version());
+            var in = new ByteReader(judgedBy.payload());
+            var _ = in.getLong();
+            // 0.13.0 wrote no time.
+            long hadUntilMs = in.remaining() > 0 ? in.getLong() : Long.MAX_VALUE;
+            missed = new Edition(edition.book().partAfter(hadUntilMs, listedBy), edition.version());
         }
         Judge judge = judgeBy(missed, nowMs);
         while (!isEmpty() && !budget.isSpent()) {
@@ -126,8 +130,7 @@ final class Arrears {
         var holds = new Holds(contacts, alerter, rules::version, budget);
         var transponders = new Transponders(
                 holds, contacts, new Receivers(shard, scratch), new Replies(IntStream::empty, () -> nowMs));
-        var noShapes = new FormerShapes(shard, scratch);
-        var judge = new Judge(holds, transponders, alerter, budget, new Quota(alerter), debuts, noShapes, _ -> {});
+        var judge = new Judge(holds, transponders, alerter, budget, new Quota(alerter), _ -> {});
         judge.beginStep(rules, nowMs);
         return judge;
     }

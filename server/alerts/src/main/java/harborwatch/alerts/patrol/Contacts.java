@@ -22,7 +22,6 @@ final class Contacts {
     private final Supplier<TrackTable> committed;
     private final Long2ObjectMap<Contact> byTrack = new Long2ObjectOpenHashMap<>();
     private final Set<Contact> changed = new LinkedHashSet<>();
-    private long unreadUntilMs;
 
     Contacts(Tables tables, Supplier<TrackTable> committed, Budget budget) {
         this.budget = budget;
@@ -44,28 +43,23 @@ final class Contacts {
         return byTrack.get(contact.pose.track) == contact;
     }
 
-    /** Every update that comes after this time will have a contact. */
-    void noteUnreadUntil(long timeMs) {
-        unreadUntilMs = timeMs;
-    }
-
     /** A new one begins where its track was last committed. */
     Contact of(long track) {
         Contact contact = byTrack.get(track);
         if (contact == null) {
             TrackTable known = committed.get();
-            contact = add(track, known.rows(), known.rowOf(track), unreadUntilMs);
+            contact = add(track, known.rows(), known.rowOf(track));
         }
         return contact;
     }
 
     /** The row, unless it is {@link TrackTable#ABSENT}, is an update that has been judged, or the end of a way that is loaded next. */
-    Contact add(long track, TrackRows rows, int row, long cameByMs) {
+    Contact add(long track, TrackRows rows, int row) {
         var contact = new Contact(track);
         if (row != TrackTable.ABSENT) {
             contact.pose.set(rows, row);
             if (rows.wasEverShown(row)) {
-                contact.whereabouts.noteJudged(cameByMs);
+                contact.whereabouts.beginAt(contact.pose);
             }
         }
         TableRow kept = tables.get(keyOf(track));

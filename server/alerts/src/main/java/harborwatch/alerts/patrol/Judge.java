@@ -1,6 +1,6 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.alerts.patrol.FormerShapes.Former;
+import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
@@ -22,8 +22,6 @@ final class Judge {
     private final Alerter alerter;
     private final Budget budget;
     private final Quota quota;
-    private final Debuts debuts;
-    private final FormerShapes formerShapes;
     private final Consumer<Contact> onJudged;
     private Edition edition = Edition.BLANK;
     private long nowMs;
@@ -34,12 +32,8 @@ final class Judge {
             Alerter alerter,
             Budget budget,
             Quota quota,
-            Debuts debuts,
-            FormerShapes formerShapes,
             Consumer<Contact> onJudged) {
         this.onJudged = onJudged;
-        this.debuts = debuts;
-        this.formerShapes = formerShapes;
         this.quota = quota;
         this.holds = holds;
         this.transponders = transponders;
@@ -79,7 +73,7 @@ final class Judge {
             var _ = dropWhatIsRepealed(contact);
             alerter.describe(pose);
         }
-        Set<String> redrawn = contact.whereabouts.findRedrawn(formerShapes, budget);
+        Set<String> redrawn = contact.whereabouts.findRedrawn(book, budget);
         if (contact.progress.entries() == 0 && !(contact.whereabouts.isSettledUnder(book) && redrawn.isEmpty())) {
             boolean isDone = judgeByZones(contact, redrawn);
             quota.trim(contact.whereabouts);
@@ -141,7 +135,7 @@ final class Judge {
             bearing.take(budget);
             boolean isRedrawn = redrawn.contains(bearing.zone.id());
             if (!bearing.isSettled || isRedrawn) {
-                List<Former> formers = contact.whereabouts.formerShapesOf(bearing.zone, formerShapes);
+                List<FormerShape> formers = contact.whereabouts.formerShapesOf(bearing.zone, nowMs);
                 long redrawnMs = contact.whereabouts.wasClearUntil(formers, budget);
                 boolean isAway = bearing.isAway() && contact.holds.isEmpty() && !isRedrawn;
                 budget.spend(bearing.zone.rules().size() * contact.costOfARule());
@@ -175,7 +169,7 @@ final class Judge {
         return true;
     }
 
-    private void apply(Rule rule, Contact contact, Bearing bearing, long redrawnMs, List<Former> formers) {
+    private void apply(Rule rule, Contact contact, Bearing bearing, long redrawnMs, List<FormerShape> formers) {
         if (rule.isAboutPairs()) {
             return;
         }
@@ -184,7 +178,8 @@ final class Judge {
                 || (hold == null && !bearing.isAway() && !quota.admits(rule, contact))) {
             return;
         }
-        bearing.sinceMs = Math.max(redrawnMs, debuts.after(contact.whereabouts.lastCameByMs(), rule));
+        long putMs = bearing.zone.history().sinceMs(rule.on(), nowMs);
+        bearing.sinceMs = Math.max(redrawnMs, contact.whereabouts.wasReportedSince(putMs) ? 0 : putMs);
         if (!formers.isEmpty() && conduct.mayMissAPassage(rule, bearing)) {
             judgeByFormerShapes(rule, contact, formers);
         }
@@ -206,11 +201,11 @@ final class Judge {
         }
     }
 
-    private void judgeByFormerShapes(Rule rule, Contact contact, List<Former> formers) {
-        for (Former former : formers) {
+    private void judgeByFormerShapes(Rule rule, Contact contact, List<FormerShape> formers) {
+        for (FormerShape former : formers) {
             Long sinceMs = former.sinceMs().get(rule.on());
             if (sinceMs != null) {
-                Bearing bearing = contact.whereabouts.takeBearingTo(former, List.of(rule), budget);
+                Bearing bearing = contact.whereabouts.takeBearingTo(former, rule, budget);
                 bearing.sinceMs = sinceMs;
                 if (conduct.judgeByFormerShape(contact, rule, bearing, former.untilMs())) {
                     return;

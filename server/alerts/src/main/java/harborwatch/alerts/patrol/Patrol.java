@@ -45,8 +45,6 @@ public final class Patrol {
     private final Arrears arrears;
     private final Budget budget = new Budget();
     private final Quota quota;
-    private final Debuts debuts;
-    private final FormerShapes formerShapes;
     private final Receivers receivers;
     private final Transponders transponders;
     private final Replies replies;
@@ -74,10 +72,8 @@ public final class Patrol {
         replies = new Replies(this::otherShards, () -> nowMs);
         transponders = new Transponders(holds, contacts, receivers, replies);
         quota = new Quota(alerter);
-        debuts = new Debuts(shard, tables);
-        formerShapes = new FormerShapes(shard, tables);
-        arrears = new Arrears(shard, tables, debuts, alerter, budget);
-        judge = new Judge(holds, transponders, alerter, budget, quota, debuts, formerShapes, arrears::note);
+        arrears = new Arrears(shard, tables, alerter, budget);
+        judge = new Judge(holds, transponders, alerter, budget, quota, arrears::note);
         Ways ways = Ways.onTracks(tables);
         endedWays = new EndedWays(shard, tables, contacts, ways);
         bearers = new Bearers(shard, tables, contacts);
@@ -96,7 +92,7 @@ public final class Patrol {
         boolean hasRules = !newest.book().isEmpty() || !isUpToDate(newest);
         for (int row = 0; row < tracks.size() && hasRules; row++) {
             if (tracks.wasEverShown(row)) {
-                var _ = contacts.add(tracks.id(row), tracks, row, Long.MAX_VALUE);
+                var _ = contacts.add(tracks.id(row), tracks, row);
             }
         }
     }
@@ -136,29 +132,17 @@ public final class Patrol {
         boolean isFirst = nowMs == 0;
         nowMs = stepMs;
         Rulebook before = edition.book();
-        // Rules that a worker finds, or gets late, may have been confirmed long ago.
-        boolean wasCurrent = !isFirst && isUpToDate(edition);
         edition = beat.editions().get();
         Rulebook book = edition.book();
         firstMs = isFirst ? nowMs : firstMs;
         boolean isRoundDue = Math.abs(nowMs - roundMs) >= ROUND_MS;
         boolean awaitsRules = Math.abs(nowMs - firstMs) < LONGEST_WAIT_FOR_RULES_MS && !isUpToDate(edition);
-        if (wasCurrent && !book.equals(before)) {
-            formerShapes.note(edition, before, debuts, nowMs);
-            debuts.note(edition, before, nowMs);
-        }
-        if (isRoundDue && arrears.isEmpty()) {
-            debuts.trim(nowMs);
-            formerShapes.trim(nowMs);
-        }
-        if (isFirst || book.isEmpty()) {
-            contacts.noteUnreadUntil(nowMs);
-        }
         judge.beginStep(edition, nowMs);
         transponders.beginStep(heirs.fleet());
         bearers.beginStep(nowMs);
         if (isFirst) {
             docket.loadEnded();
+            Table.RETIRED.forEach(table -> List.copyOf(tables.rows(table)).forEach(row -> tables.delete(row.key())));
         }
         contacts.load(tables.arrived());
         docket.load(isFirst ? tables.rows(Table.WAYS) : tables.arrived());

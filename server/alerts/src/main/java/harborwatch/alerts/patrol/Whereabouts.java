@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
@@ -164,7 +165,8 @@ final class Whereabouts {
     private int lastLatE7;
     private int lastLonE7;
     private float lastAltM;
-    private long lastCameByMs;
+    /** When that was judged, which is after it was sent. It is 0 if this worker did not see that. */
+    private long lastJudgedMs;
 
     Whereabouts(Pose pose) {
         this.pose = pose;
@@ -200,31 +202,32 @@ final class Whereabouts {
     }
 
     /** The ids of the zones that have been redrawn since the last update, and lay near the way from there. */
-    Set<String> findRedrawn(FormerShapes shapes, Budget budget) {
-        if (!hasLast || !shapes.hasAnyAfter(lastMs)) {
+    Set<String> findRedrawn(Rulebook current, Budget budget) {
+        if (!hasLast || current.redrawnMs() <= lastMs) {
             return Set.of();
         }
+        budget.spend(COST_OF_LISTING);
         S2Point position = pose.position();
-        return shapes.near(position, reachM(position), lastMs, budget);
+        return current.redrawnNear(position, reachM(position), lastMs);
     }
 
     /** The shapes that a zone has had since the last update, but for its present one. */
-    List<FormerShapes.Former> formerShapesOf(Zone zone, FormerShapes shapes) {
-        return hasLast ? shapes.of(zone, lastMs) : List.of();
+    List<FormerShape> formerShapesOf(Zone zone, long nowMs) {
+        return hasLast && zone.history().redrawnMs() > lastMs ? zone.history().shapesAfter(lastMs, nowMs) : List.of();
     }
 
-    Bearing takeBearingTo(FormerShapes.Former former, List<Rule> rules, Budget budget) {
-        var bearing = new Bearing(new Zone(former.zone(), former.shape(), rules));
+    Bearing takeBearingTo(FormerShape former, Rule rule, Budget budget) {
+        var bearing = new Bearing(new Zone(rule.owner(), former.shape(), List.of(rule)));
         bearing.take(budget);
         return bearing;
     }
 
     /** Until when the way from the last update kept clear of a zone's former shapes, or 0. The new shape must not judge that part. */
-    long wasClearUntil(List<FormerShapes.Former> shapes, Budget budget) {
+    long wasClearUntil(List<FormerShape> shapes, Budget budget) {
         long clearMs = 0;
         for (int at = 0; at < shapes.size(); at++) {
-            FormerShapes.Former former = shapes.get(at);
-            Pose before = former.untilMs() > lastCameByMs ? lastJudged() : null;
+            FormerShape former = shapes.get(at);
+            Pose before = wasReportedSince(former.untilMs()) ? null : lastJudged();
             if (before != null) {
                 budget.spend(former.shape().cost());
                 if (Leg.within(former.shape(), Schedule.until(former.untilMs()).notBefore(clearMs), before, pose)
@@ -272,15 +275,19 @@ final class Whereabouts {
         return isNearPairs;
     }
 
-    /** The next way begins here, at an update that had come by some time. */
-    void noteJudged(long cameByMs) {
+    /** The next way begins here. */
+    void noteJudged(long nowMs) {
         beginAt(pose);
-        lastCameByMs = Math.min(lastCameByMs, cameByMs);
+        lastJudgedMs = nowMs;
     }
 
-    /** The latest time at which the last judged update can have been sent. */
-    long lastCameByMs() {
-        return lastCameByMs;
+    /**
+     * Whether both ends of the way may have been sent since a zone changed, which then judges all of it, however late they were. If it is
+     * not known when the first came, a second that is older than the change is taken for a sign of that.
+     */
+    boolean wasReportedSince(long changedMs) {
+        return lastMs + Verdict.LATE_AFTER_MS >= changedMs
+                && (lastJudgedMs == 0 ? pose.timeMs < changedMs : lastJudgedMs >= changedMs);
     }
 
     /** The next way begins at some update, or has no beginning. */
@@ -291,7 +298,7 @@ final class Whereabouts {
             lastLatE7 = judged.latE7;
             lastLonE7 = judged.lonE7;
             lastAltM = judged.altM;
-            lastCameByMs = judged.timeMs + Verdict.LATE_AFTER_MS;
+            lastJudgedMs = 0;
         }
     }
 

@@ -8,7 +8,15 @@ import java.util.Map;
 public sealed interface Order {
     Collection<Rule> rules();
 
-    record Zone(String id, Shape shape, List<Rule> rules) implements Order {}
+    record Zone(String id, Shape shape, List<Rule> rules, ZoneHistory history) implements Order {
+        public Zone(String id, Shape shape, List<Rule> rules) {
+            this(id, shape, rules, ZoneHistory.NONE);
+        }
+
+        public Zone with(ZoneHistory other) {
+            return new Zone(id, shape, rules, other);
+        }
+    }
 
     record WatchList(Map<Long, Rule> byIdentity) implements Order {
         @Override

@@ -1,5 +1,6 @@
 package harborwatch.alerts.rules;
 
+import java.util.HashSet;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,10 @@ public final class Rulebook {
     private final Names names;
     private final ZoneIndex zones;
     private final ZoneIndex zonesOfPairs;
+    /** Each zone under its former shapes. */
+    private final ZoneIndex formerZones;
+
+    private final long redrawnMs;
     private final Map<String, Zone> zonesById = new HashMap<>();
     private final Long2ObjectMap<Rule> rules = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<List<Rule>> listings = new Long2ObjectOpenHashMap<>();
@@ -60,6 +64,14 @@ public final class Rulebook {
         zonesOfPairs = new ZoneIndex(zonesById.values().stream()
                 .filter(zone -> zone.rules().stream().anyMatch(Rule::isAboutPairs))
                 .toList());
+        formerZones = new ZoneIndex(zonesById.values().stream()
+                .flatMap(zone -> zone.history().formerShapes().stream()
+                        .map(former -> new Zone(zone.id(), former.shape(), List.of(), zone.history())))
+                .toList());
+        redrawnMs = zonesById.values().stream()
+                .mapToLong(zone -> zone.history().redrawnMs())
+                .max()
+                .orElse(0);
     }
 
     public boolean isEmpty() {
@@ -82,37 +94,37 @@ public final class Rulebook {
         return rule.on() == Cause.LISTED ? null : zonesById.get(rule.owner());
     }
 
-    /** The zones' rules that carry on none of an earlier book's, since that zone lay elsewhere, or had no rule of their kind. */
-    public Stream<Rule> newSince(Rulebook earlier) {
-        return zonesById.values().stream().flatMap(zone -> {
-            Zone former = earlier.zonesById.get(zone.id());
-            if (zone.equals(former)) {
-                return Stream.empty();
+    /** When a zone was last redrawn, or 0. */
+    public long redrawnMs() {
+        return redrawnMs;
+    }
+
+    /** The ids of the zones that have been redrawn since some time, and had a shape that may come within a distance. */
+    public Set<String> redrawnNear(S2Point position, double distanceM, long afterMs) {
+        var ids = new HashSet<String>();
+        formerZones.forEachNear(position, distanceM, zone -> {
+            if (zone.history().redrawnMs() > afterMs) {
+                ids.add(zone.id());
             }
-            List<Rule> had = former != null
-                            && former.shape().box(0).intersects(zone.shape().box(0))
-                    ? former.rules()
-                    : List.of();
-            return zone.rules().stream().filter(rule -> had.stream().noneMatch(old -> old.on() == rule.on()));
         });
+        return ids;
     }
 
-    /** An earlier book's zones that have another shape in this one. */
-    public Stream<Zone> redrawnSince(Rulebook earlier) {
-        return earlier.zonesById.values().stream()
-                .filter(former ->
-                        zonesById.getOrDefault(former.id(), former).shape().print()
-                                != former.shape().print());
+    /** When the newest of the zones' rules was put, or 0. */
+    public long newestRuleMs() {
+        return zonesById.values().stream()
+                .flatMap(zone -> zone.history().sinceMs().values().stream())
+                .reduce(0L, Math::max);
     }
 
-    /** A book with only some of the zones' rules, and the lists' entries that another lacks. */
-    public Rulebook partWith(Predicate<Rule> isWanted, Rulebook other) {
+    /** A book with only the zones' rules that were put after some time, and the lists' entries that another lacks. */
+    public Rulebook partAfter(long timeMs, Rulebook other) {
         var orders = new ArrayList<Order>();
         for (Zone zone : zonesById.values()) {
-            orders.add(new Zone(
-                    zone.id(),
-                    zone.shape(),
-                    zone.rules().stream().filter(isWanted).toList()));
+            List<Rule> newer = zone.rules().stream()
+                    .filter(rule -> zone.history().sinceMs().getOrDefault(rule.on(), 0L) > timeMs)
+                    .toList();
+            orders.add(new Zone(zone.id(), zone.shape(), newer, zone.history().withoutShapes()));
         }
         for (Long2ObjectMap.Entry<List<Rule>> listing : listings.long2ObjectEntrySet()) {
             listing.getValue().stream()

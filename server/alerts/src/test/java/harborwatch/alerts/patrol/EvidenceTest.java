@@ -19,7 +19,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -441,7 +440,6 @@ final class EvidenceTest {
     }
 
     @Test
-    @KnownBug("zone-changes-as-its-worker-does")
     void norIfTheNextWorkerIsTheFirstToGetTheZone() {
         ship.eastM = -300;
         lookout.runUntil(0, 180, _ -> {});
@@ -452,6 +450,26 @@ final class EvidenceTest {
         lookout.runUntil(180, 180, _ -> {});
 
         assertAlerts(0, 0);
+    }
+
+    /** The ship crosses the strip from 5 to 15 s, and the shard has no worker from 0 to 100 s. */
+    @ParameterizedTest
+    @CsvSource({"true,2,0", "true,20,1", "true,90,1", "false,2,1", "false,20,0", "false,90,0"})
+    void aZoneThatChangesInAnOutageJudgesEachPartOfAWayAsItWasThen(boolean isMovedAway, int changedS, int alerts) {
+        for (Cause on : List.of(Cause.ENTER, Cause.EXIT, Cause.CROSS)) {
+            var sea = new Lookout();
+            Track passing = sea.track();
+            passing.northM = -200;
+            if (isMovedAway) {
+                sea.orderAt(-60, strip(on, -100, 3_000));
+            }
+            sea.runUntil(0, 100, _ -> {});
+            sea.orderAt(changedS, isMovedAway ? strip(on, 90_000, 93_000) : strip(on, -100, 3_000));
+            sea.takeOver();
+            sea.runUntil(200, 100, second -> passing.northM = 20 * second - 200);
+
+            assertThat(sea.raised).as("%s", on).hasSize(alerts);
+        }
     }
 
     @Test

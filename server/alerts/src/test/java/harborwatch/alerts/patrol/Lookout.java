@@ -1,5 +1,6 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.alerts.rules.Puts;
 import harborwatch.model.Emergency;
 import harborwatch.model.alert.Craft;
 import com.google.common.geometry.S2Point;
@@ -9,14 +10,12 @@ import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
-import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
-import harborwatch.model.Names;
 import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.Tables;
@@ -54,6 +53,7 @@ final class Lookout implements Alerter {
     private final TrackedObservations applied = new TrackedObservations();
     private final List<Track> tracks = new ArrayList<>();
     private Edition edition = Edition.BLANK;
+    private @Nullable List<Order> ordered;
     private Patrol patrol = newPatrol();
     private double second;
 
@@ -153,8 +153,22 @@ final class Lookout implements Alerter {
         return tracks.getLast();
     }
 
+    /** They are put just before the next step. */
     void order(Order... orders) {
-        edition = new Edition(new Rulebook(List.of(orders), Names.NONE), edition.version() + 1);
+        ordered = List.of(orders);
+    }
+
+    /** No step need follow. */
+    void orderAt(double time, Order... orders) {
+        order(orders);
+        putOrdersAt(time);
+    }
+
+    private void putOrdersAt(double time) {
+        if (ordered != null) {
+            edition = Puts.after(edition, ordered, msAt(time));
+            ordered = null;
+        }
     }
 
     /** Forgets all but the rows. */
@@ -164,6 +178,7 @@ final class Lookout implements Alerter {
 
     /** A step with no update. */
     void idleAt(double time) {
+        putOrdersAt(time);
         var none = new TrackRows();
         patrol.step(none, applied, new Heirs(none, List.of(), Fleet.UNKNOWN), msAt(time));
     }
@@ -172,6 +187,7 @@ final class Lookout implements Alerter {
     void runUntil(double lastSecond, double everyS, DoubleConsumer script) {
         for (; second <= lastSecond; second += everyS) {
             script.accept(second);
+            putOrdersAt(second + lagS);
             hear("ais", "mmsi:249999999", 0);
             var changes = new TrackRows();
             tracks.forEach(track -> track.write(changes));

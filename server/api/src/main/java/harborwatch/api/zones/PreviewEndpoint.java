@@ -1,5 +1,9 @@
 package harborwatch.api.zones;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import harborwatch.services.zones.UnknownKeys;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import harborwatch.alerts.patrol.DryRun;
@@ -48,7 +52,13 @@ public final class PreviewEndpoint implements Endpoints {
     /** There is no count for a rule that trails cannot tell. */
     private record Count(String on, @Nullable Integer alerts) {}
 
-    private record Reply(long from, long to, List<Period> gaps, List<Count> rules) {}
+    private record Reply(long from, long to, List<Period> gaps, List<Count> rules, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
+
+    private record Draft(Zone zone, Set<String> unknownKeys) {
+        static Draft of(JsonNode feature) {
+            return new Draft(OrderJson.zone("preview", feature), UnknownKeys.in(feature));
+        }
+    }
 
     private final History history;
     private final Names names;
@@ -75,17 +85,18 @@ public final class PreviewEndpoint implements Endpoints {
         Replies.after(
                 request,
                 Replies.IN_TURN,
-                () -> OrderJson.zone("preview", Params.jsonBody(request)),
-                zone -> Replies.bounded(
+                () -> Draft.of(Params.jsonBody(request)),
+                draft -> Replies.bounded(
                         request,
                         previews,
                         "application/json",
-                        () -> history.playback(zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
+                        () -> history.playback(draft.zone.shape().box(AROUND_M), List.of(), from, to, 5_000)
                                 .thenCompose(past ->
-                                        Replies.inSpareTime(() -> Json.MAPPER.writeValueAsBytes(judge(zone, past))))));
+                                        Replies.inSpareTime(() -> Json.MAPPER.writeValueAsBytes(judge(draft, past))))));
     }
 
-    private Reply judge(Zone zone, Playback past) {
+    private Reply judge(Draft draft, Playback past) {
+        Zone zone = draft.zone;
         var bySecond = new TreeMap<Long, TrackRows>();
         past.tracks()
                 .forEach(trail ->
@@ -105,7 +116,7 @@ public final class PreviewEndpoint implements Endpoints {
                 past.gaps().stream()
                         .filter(gap -> gap.to() >= past.coveredFrom() && gap.from() <= past.coveredTo())
                         .toList(),
-                counts);
+                counts, draft.unknownKeys);
     }
 
     private static void add(Chunk trail, Zone zone, LongFunction<TrackRows> stepAt) {

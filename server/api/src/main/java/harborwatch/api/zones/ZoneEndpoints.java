@@ -1,5 +1,7 @@
 package harborwatch.api.zones;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import harborwatch.services.zones.UnknownKeys;
 import com.google.common.collect.Maps;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -30,7 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -42,6 +44,10 @@ public final class ZoneEndpoints implements Endpoints {
     private static final Logger LOG = LoggerFactory.getLogger(ZoneEndpoints.class);
     private static final int MOST_ORDERS = 50_000;
     private static final String JSON = "application/json";
+
+    private record Checked(Map<String, String> puts, Set<String> unknownKeys) {}
+
+    private record Saved(int saved, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
 
     private final Registry registry;
     private final Editions editions;
@@ -113,12 +119,12 @@ public final class ZoneEndpoints implements Endpoints {
 
     private void put(RoutingContext request, Shelf shelf, String id) {
         String key = shelf.keyOf(id);
-        save(request, () -> Map.of(key, pack(shelf, id, Params.jsonBody(request))));
+        save(request, shelf, body -> Map.of(key, pack(shelf, id, body)));
     }
 
     private void putAll(RoutingContext request) {
-        save(request, () -> {
-            var collection = new Fields("the body", Params.jsonBody(request));
+        save(request, Shelf.ZONES, body -> {
+            var collection = new Fields("the body", body);
             var _ = collection.oneOf("type", List.of("FeatureCollection"), type -> type);
             ShapeJson.checkDatum(collection);
             var puts = new HashMap<String, String>();
@@ -137,25 +143,28 @@ public final class ZoneEndpoints implements Endpoints {
         return editions.pack(shelf, id, json, registry.table(Tables.ORDERS).get(shelf.keyOf(id)));
     }
 
-    private void save(RoutingContext request, Supplier<Map<String, String>> checked) {
+    private void save(RoutingContext request, Shelf shelf, Function<JsonNode, Map<String, String>> pack) {
         Replies.when(
                 request,
                 registry.sync(),
                 _ -> Replies.after(
                         request,
                         Replies.IN_TURN,
-                        () -> {
-                            Map<String, String> puts = checked.get();
-                            editions.checkRoomFor(puts);
-                            allowance.admit(() -> registry.table(Tables.ORDERS), puts);
-                            return puts;
-                        },
-                        puts -> Replies.when(
+                        () -> check(shelf, Params.jsonBody(request), pack),
+                        checked -> Replies.when(
                                 request,
                                 CompletableFuture.allOf()
-                                        .thenCompose(_ -> write(request, puts, Set.of()))
-                                        .whenComplete((_, _) -> allowance.onDecided(puts.keySet())),
-                                _ -> Replies.json(request, Map.of("saved", puts.size())))));
+                                        .thenCompose(_ -> write(request, checked.puts, Set.of()))
+                                        .whenComplete((_, _) -> allowance.onDecided(checked.puts.keySet())),
+                                _ -> Replies.json(request, new Saved(checked.puts.size(), checked.unknownKeys)))));
+    }
+
+    private Checked check(Shelf shelf, JsonNode body, Function<JsonNode, Map<String, String>> pack) {
+        Map<String, String> puts = editions.fit(pack.apply(body));
+        editions.checkRoomFor(puts);
+        allowance.admit(() -> registry.table(Tables.ORDERS), puts);
+        // A watch list with an unknown key has been refused.
+        return new Checked(puts, shelf == Shelf.ZONES ? UnknownKeys.in(body) : Set.of());
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {

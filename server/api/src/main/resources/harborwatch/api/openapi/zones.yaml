@@ -42,6 +42,7 @@ paths:
                     type: array
                     description: In the zone's order. Dark and spoof have no count.
                     items: {type: object, properties: {'on': {type: string}, alerts: {type: integer}}}
+                  unknown_keys: {$ref: '#/components/schemas/UnknownKeys'}
         default: {$ref: '#/components/responses/Error'}
   /v1/zones/{zone}:
     get:
@@ -121,7 +122,14 @@ paths:
         default: {$ref: '#/components/responses/Error'}
 components:
   schemas:
-    SavedOrders: {type: object, required: [saved], properties: {saved: {type: integer}}}
+    SavedOrders:
+      type: object
+      required: [saved]
+      properties: {saved: {type: integer}, unknown_keys: {$ref: '#/components/schemas/UnknownKeys'}}
+    UnknownKeys:
+      type: array
+      description: The keys of the zones that have no effect, such as `properties.rule`. Absent if there are none.
+      items: {type: string}
     Zones:
       type: object
       required: [type, features]
@@ -143,7 +151,7 @@ components:
             coordinates: {type: array, items: {}}
         properties:
           type: object
-          description: Any others are kept.
+          description: Any others are kept, and named in the reply.
           additionalProperties: true
           properties:
             name: {type: string}

@@ -1,5 +1,6 @@
 package harborwatch.api.zones;
 
+import harborwatch.services.zones.UnknownKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -111,6 +112,29 @@ final class OrderJsonTest {
     }
 
     @Test
+    void anImoNumberWithAWrongCheckDigitIsRefusedUnlessItIsInQuotes() {
+        String list = "{'entries':[{'identity':'%s'}]}";
+        assertThatThrownBy(() -> OrderJson.checkWatchList("w", json(list.formatted("IMO 9074728")), json("{}")))
+                .hasMessageContainingAll("9074728", "check digit");
+
+        JsonNode quoted = json(list.formatted("\\'imo:9074728\\'"));
+        OrderJson.checkWatchList("w", quoted, json("{}"));
+        assertThat(OrderJson.storedWatchList("w", quoted).byIdentity()).containsOnlyKeys(9074728L);
+    }
+
+    @Test
+    void everyKeyOfAZoneThatHasNoEffectIsFound() {
+        JsonNode collection = json("""
+                {'type':'FeatureCollection','name':'layer','rules':[],'features':[
+                 {'type':'Feature','radius_m':5,'bbox':[],'geometry':{'type':'Point','radius':5},'properties':null},
+                 {'id':'a','properties':{'name':'A','rules':[],'Rules':[],'no_new_tracks':true,'owner':null}}]}""");
+
+        assertThat(UnknownKeys.in(collection))
+                .containsExactly("geometry.radius", "properties.Rules", "properties.no_new_tracks", "radius_m", "rules");
+        assertThat(UnknownKeys.in(feature("Polygon", SQUARE, "{'rule':[]}"))).containsExactly("properties.rule");
+    }
+
+    @Test
     void aRuleKeepsItsKeyHoweverItIsSpeltAndTwoEqualOnesDiffer() {
         List<Rule> before = zone("Polygon", SQUARE, "{'rules':[{'on':'dwell','after_s':5,'kinds':['drone','vessel']}]}")
                 .rules();
@@ -136,7 +160,7 @@ final class OrderJsonTest {
     })
     void aTypedIdentityIsStoredAndMatchedInItsOneForm(String typed, String form) {
         String value =
-                Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null, true);
+                Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null, 1);
 
         assertThat(Shelf.jsonOf(value)).asString(StandardCharsets.UTF_8).contains('"' + form + '"');
         assertThat(((WatchList) Shelf.orderOf("list/w", value)).byIdentity())
@@ -217,7 +241,7 @@ final class OrderJsonTest {
     }
 
     private static String packed(String rules, @Nullable String former) {
-        return Shelf.ZONES.pack("z", feature("Polygon", SQUARE, "{'rules':[" + rules + "]}"), former, true);
+        return Shelf.ZONES.pack("z", feature("Polygon", SQUARE, "{'rules':[" + rules + "]}"), former, 1);
     }
 
     private static List<Long> keysIn(String value) {

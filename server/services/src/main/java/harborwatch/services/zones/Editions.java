@@ -1,5 +1,9 @@
 package harborwatch.services.zones;
 
+import java.time.InstantSource;
+import harborwatch.alerts.rules.ZoneHistory;
+import harborwatch.control.registry.Registry;
+import com.google.common.collect.Maps;
 import harborwatch.alerts.rules.Crowding;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Order.Zone;
@@ -31,18 +35,23 @@ import tools.jackson.databind.JsonNode;
 public final class Editions implements Supplier<Edition> {
     private static final Logger LOG = LoggerFactory.getLogger(Editions.class);
 
+    /** Well within one entry of the controller's log. */
+    private static final int MOST_CHARS_OF_A_PUT = 16 << 20;
+
     private record Compiled(Table source, Edition edition) {}
 
     private final Supplier<ClusterState> state;
     private final Names names;
+    private final InstantSource clock;
     private final Map<String, Order> orders = new ConcurrentSkipListMap<>();
     private volatile Compiled compiled = new Compiled(Table.EMPTY, Edition.BLANK);
 
-    public Editions(StateCopy copy, Names names) {
-        this(copy::get, onChange -> copy.listen((_, _) -> onChange.run()), names);
+    public Editions(StateCopy copy, Names names, InstantSource clock) {
+        this(copy::get, onChange -> copy.listen((_, _) -> onChange.run()), names, clock);
     }
 
-    Editions(Supplier<ClusterState> state, Consumer<Runnable> listen, Names names) {
+    Editions(Supplier<ClusterState> state, Consumer<Runnable> listen, Names names, InstantSource clock) {
+        this.clock = clock;
         this.names = names;
         this.state = state;
         // Before any worker starts, which would wait only briefly for many zones.
@@ -68,11 +77,16 @@ public final class Editions implements Supplier<Edition> {
         if (former == null) {
             Shelf.checkNew(id);
         }
-        // A node of an earlier release would give the rule another key, and its alerts would begin anew at each
-        // handoff.
-        boolean mayKeepKeys = new Upgrade(state.get()).level() >= Levels.THIRD
-                || new Upgrade(state.get()).membersWithout(Levels.THIRD).isEmpty();
-        return Shelf.stamped(shelf.pack(id, json, former, mayKeepKeys));
+        return Shelf.stamped(shelf.pack(id, json, former, clock.millis()));
+    }
+
+    /** The values to store. Zones lose their former shapes rather than be refused for the room that those take. */
+    public Map<String, String> fit(Map<String, String> puts) {
+        long chars = Table.copyOf(puts).chars();
+        long room = Registry.MAX_CHARS_OF_ORDERS - Table.copyOf(state.get().table(Tables.ORDERS)).chars();
+        return chars <= Math.min(room, MOST_CHARS_OF_A_PUT)
+                ? puts
+                : Map.copyOf(Maps.transformEntries(puts, Shelf::withoutFormerShapes));
     }
 
     /** Throws if some stored values would surely put more rules over one place than can judge there. */
@@ -102,16 +116,22 @@ public final class Editions implements Supplier<Edition> {
         Table table = stored.isEmpty() ? Table.EMPTY : Table.copyOf(stored);
         var changed = new ArrayList<String>();
         table.forEachChangeSince(compiled.source, changed::add);
-        changed.forEach(key -> compile(key, table.get(key)));
+        // A node of 0.13.0 stores no history, so a zone that it has put is dated as it comes.
+        boolean mayBeUndated = compiled.edition.version() > 0 && new Upgrade(now).level() < Levels.FOURTH;
+        changed.forEach(key -> compile(key, table.get(key), mayBeUndated));
         Rulebook book = changed.isEmpty() ? compiled.edition.book() : new Rulebook(orders.values(), names);
         compiled = new Compiled(table, new Edition(book, now.version()));
     }
 
-    private void compile(String key, @Nullable String value) {
-        orders.remove(key);
+    private void compile(String key, @Nullable String value, boolean mayBeUndated) {
+        Order before = orders.remove(key);
         try {
-            if (value != null) {
-                orders.put(key, Shelf.orderOf(key, value));
+            Order order = value == null ? null : Shelf.orderOf(key, value);
+            if (mayBeUndated && order instanceof Zone zone && zone.history().isEmpty()) {
+                order = zone.with(ZoneHistory.of(zone, (Zone) before, clock.millis()));
+            }
+            if (order != null) {
+                orders.put(key, order);
             }
         } catch (RuntimeException unreadable) {
             // It was checked when it was put. The others must hold all the same.

@@ -1,5 +1,6 @@
 package harborwatch.services.zones;
 
+import java.util.stream.IntStream;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationRules;
@@ -19,7 +20,14 @@ final class ListedIdentities {
     private ListedIdentities() {}
 
     static String ofEntry(String typed, Fields entry) {
-        return inForm(typed, entry, "identity");
+        String identity = inForm(typed, entry, "identity");
+        if (identity.startsWith(IMO) && !hasCheckDigit(identity.substring(IMO.length())) && !QUOTED.matcher(typed).matches()) {
+            throw entry.wrong(
+                    "identity",
+                    "an IMO number with the right check digit, not %s; if a ship does state that, put it in double quotes"
+                            .formatted(typed));
+        }
+        return identity;
     }
 
     /** Any ship can state any IMO number, and states it only minutes after its first position. */
@@ -51,6 +59,11 @@ final class ListedIdentities {
                             .formatted(TypedIdentity.WANTED, typed));
         }
         return identity;
+    }
+
+    private static boolean hasCheckDigit(String imo) {
+        int sum = IntStream.range(0, 6).map(at -> (7 - at) * (imo.charAt(at) - '0')).sum();
+        return sum % 10 == imo.charAt(6) - '0';
     }
 
     private static String unquoted(String typed) {

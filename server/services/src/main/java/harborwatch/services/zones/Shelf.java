@@ -1,5 +1,8 @@
 package harborwatch.services.zones;
 
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.ZoneHistory;
+import java.util.stream.Stream;
 import com.google.common.primitives.Bytes;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Rule;
@@ -12,7 +15,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -27,8 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The kinds of standing order. All are in one table of the registry, each as the JSON that was put, deflated and in base 64.
- * More follows the deflated bytes, where earlier releases pass over it: the keys that a zone's rules have kept, if any,
- * and a {@linkplain #stamped stamp}.
+ * More may follow the deflated bytes of a zone: a key for each of its rules, and then its {@link ZoneHistory}, which 0.13.0 passes
+ * over as further keys. Last comes a {@linkplain #stamped stamp}.
  */
 public enum Shelf {
     ZONES("zone/"),
@@ -36,6 +38,8 @@ public enum Shelf {
 
     private static final String STAMP = "+stamped";
     private static final int STAMP_CHARS = STAMP.length() + 8;
+    /** Stamping turns the padding of base 64 into bytes. */
+    private static final int MOST_PADDING = 2;
 
     private final String prefix;
 
@@ -67,25 +71,34 @@ public enum Shelf {
      *
      * @param former the value that it replaces
      */
-    public String pack(String id, JsonNode json, @Nullable String former, boolean mayKeepKeys) {
+    public String pack(String id, JsonNode json, @Nullable String former, long nowMs) {
         JsonNode before = former == null ? Json.MAPPER.missingNode() : Json.MAPPER.readTree(jsonOf(former));
-        var keys = new ByteWriter();
+        byte[] ending = {};
         if (this == WATCH_LISTS) {
             OrderJson.checkWatchList(id, json, before);
         } else {
-            List<Long> fresh = OrderJson.zone(id, json, before).rules().stream()
-                    .map(Rule::key)
-                    .toList();
-            if (former != null && mayKeepKeys) {
-                List<Long> kept = RuleKeys.after(before, ruleKeysOf(id, before, former), id, json);
-                if (!kept.equals(fresh)) {
-                    kept.forEach(keys::putLong);
-                }
+            Zone zone = OrderJson.zone(id, json, before);
+            Zone replaced = former == null ? null : readable(id, before, former);
+            List<Long> keys = replaced == null ? keysOf(zone) : RuleKeys.after(before, keysOf(replaced), id, json);
+            ZoneHistory history = ZoneHistory.of(zone, replaced, nowMs);
+            if (!history.isEmpty() || !keys.equals(keysOf(zone))) {
+                ending = endingOf(keys, history);
             }
         }
         byte[] text = Json.MAPPER.writeValueAsBytes(((ObjectNode) json).put("id", id));
         byte[] deflated = readAll(new DeflaterInputStream(new ByteArrayInputStream(text)));
-        return Base64.getEncoder().encodeToString(Bytes.concat(deflated, keys.toBytes()));
+        return Base64.getEncoder().encodeToString(Bytes.concat(deflated, ending));
+    }
+
+    /** The same in less room, and stamped anew. */
+    static String withoutFormerShapes(String key, String value) {
+        if (!(orderOf(key, value) instanceof Zone zone) || zone.history().formerShapes().isEmpty()) {
+            return value;
+        }
+        byte[] bytes = Base64.getDecoder().decode(unstamped(value));
+        byte[] deflated = Arrays.copyOf(bytes, deflatedLength(bytes));
+        byte[] ending = endingOf(keysOf(zone), zone.history().withoutShapes());
+        return stamped(Base64.getEncoder().encodeToString(Bytes.concat(deflated, ending)));
     }
 
     /** Makes each put's value unlike the last, so that a backup sees that an order was put again. The result is still base 64. */
@@ -109,22 +122,47 @@ public enum Shelf {
         Shelf shelf = ZONES.has(key) ? ZONES : WATCH_LISTS;
         String id = key.substring(shelf.prefix.length());
         JsonNode json = Json.MAPPER.readTree(jsonOf(value));
-        return shelf == ZONES
-                ? OrderJson.storedZone(id, json, ruleKeysOf(id, json, value))
-                : OrderJson.storedWatchList(id, json);
+        return shelf == ZONES ? zoneOf(id, json, value) : OrderJson.storedWatchList(id, json);
     }
 
-    private static List<Long> ruleKeysOf(String id, JsonNode json, String value) {
+    private static Zone zoneOf(String id, JsonNode json, String value) {
         byte[] bytes = Base64.getDecoder().decode(unstamped(value));
-        var kept = new ArrayList<Long>();
+        var ending = new ByteReader(Arrays.copyOfRange(bytes, deflatedLength(bytes), bytes.length));
+        List<Long> keys = RuleKeys.of(id, json);
+        if (ending.remaining() >= Long.BYTES) {
+            keys = Stream.generate(ending::getLong).limit(keys.size()).toList();
+        }
+        Zone zone = OrderJson.storedZone(id, json, keys);
+        return ending.remaining() > MOST_PADDING ? zone.with(ZoneHistory.read(ending)) : zone;
+    }
+
+    /** A row that cannot be read must not bar the put that mends it. */
+    private static @Nullable Zone readable(String id, JsonNode json, String value) {
+        try {
+            return zoneOf(id, json, value);
+        } catch (FormatException _) {
+            return null;
+        }
+    }
+
+    private static List<Long> keysOf(Zone zone) {
+        return zone.rules().stream().map(Rule::key).toList();
+    }
+
+    private static byte[] endingOf(List<Long> keys, ZoneHistory history) {
+        var out = new ByteWriter();
+        keys.forEach(out::putLong);
+        if (!history.isEmpty()) {
+            history.write(out);
+        }
+        return out.toBytes();
+    }
+
+    private static int deflatedLength(byte[] bytes) {
         try (var inflater = new Inflater()) {
             var _ = readAll(new InflaterInputStream(new ByteArrayInputStream(bytes), inflater));
-            var rest = new ByteReader(Arrays.copyOfRange(bytes, (int) inflater.getBytesRead(), bytes.length));
-            while (rest.remaining() >= Long.BYTES) {
-                kept.add(rest.getLong());
-            }
+            return (int) inflater.getBytesRead();
         }
-        return kept.isEmpty() ? RuleKeys.of(id, json) : kept;
     }
 
     private static byte[] readAll(InputStream in) {

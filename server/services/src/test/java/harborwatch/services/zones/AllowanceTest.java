@@ -22,7 +22,7 @@ final class AllowanceTest {
         assertThatThrownBy(() -> put("c", list(5, 400))).hasMessageContaining("2000 bytes");
 
         String line = Shelf.ZONES.pack("z", Json.MAPPER.readTree("""
-                {"type":"Feature","geometry":{"type":"LineString","coordinates":[[0,0],[1,1],[2,1]]}}"""), null, true);
+                {"type":"Feature","geometry":{"type":"LineString","coordinates":[[0,0],[1,1],[2,1]]}}"""), null, 1);
         put("y", line);
         assertThatThrownBy(() -> put("z", line)).hasMessageContaining("5 vertices");
     }
@@ -42,6 +42,6 @@ final class AllowanceTest {
         var entries = IntStream.range(0, size)
                 .mapToObj(n -> Map.of("identity", "uas:" + n, "reason", "x".repeat(reasonLength)))
                 .toList();
-        return Shelf.WATCH_LISTS.pack("w", Json.MAPPER.valueToTree(Map.of("entries", entries)), null, true);
+        return Shelf.WATCH_LISTS.pack("w", Json.MAPPER.valueToTree(Map.of("entries", entries)), null, 1);
     }
 }

@@ -2,54 +2,123 @@ package harborwatch.services.zones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.ZoneHistory.FormerShape;
+import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
-import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.alert.Cause;
 import harborwatch.services.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** What is stored for a zone before an upgrade is finalized. */
+/** What is stored for a zone. */
 final class EditionsTest {
-    private static final String UPGRADED = "1 3 0.13.0";
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final String KEY = "zone/z";
 
-    private String secondNode = UPGRADED;
-    private final Editions editions = new Editions(this::state, _ -> {}, _ -> null);
-
-    @Test
-    void aRuleKeepsItsAlertsThroughANewExceptionOnceEveryNodeCan() {
-        String first = pack("", null);
-        assertThat(keyOf(pack("\"mmsi:240000999\"", first))).isEqualTo(keyOf(first));
-
-        secondNode = "1 2 0.12.0";
-        assertThat(keyOf(pack("\"mmsi:240000999\"", first))).isEqualTo(keyOf(pack("\"mmsi:240000999\"", null)));
-    }
+    private final List<Runnable> listeners = new ArrayList<>();
+    private volatile ClusterState state = stateWith(1, Map.of());
+    private long nowMs = START_MS;
+    private final Editions editions =
+            new Editions(() -> state, listeners::add, _ -> null, () -> Instant.ofEpochMilli(nowMs));
 
     @Test
-    void aBackupCanSeeThatAZoneWasPutAgain() {
-        String first = pack("", null);
+    void aRuleKeepsItsAlertsThroughANewException() {
+        String first = pack(500, "", null);
 
-        assertThat(pack("", first)).isNotEqualTo(first);
+        assertThat(keyOf(pack(500, "\"mmsi:240000999\"", first))).isEqualTo(keyOf(first));
     }
 
-    private ClusterState state() {
-        Topology two = Topology.empty(new CellMap(0, 1))
-                .with(new Member(1, "", "", ""))
-                .with(new Member(2, "", "", ""));
-        return new ClusterState(1, two, Map.of(Tables.LEVELS, Map.of("cluster", "2", "1", UPGRADED, "2", secondNode)));
+    @Test
+    void aBackupCanSeeThatAZoneWasPutAgainThoughNothingHasChanged() {
+        String first = pack(500, "", null);
+        nowMs += 1_000;
+        String again = pack(500, "", first);
+
+        assertThat(again).isNotEqualTo(first);
+        assertThat(Shelf.unstamped(again)).isEqualTo(Shelf.unstamped(first));
     }
 
-    private String pack(String except, @Nullable String former) {
-        String json = """
+    @Test
+    void aZoneKeepsTheTimeOfItsRuleAndItsShapesOfAQuarterOfAnHour() {
+        String value = null;
+        for (int put = 0; put < 4; put++) {
+            nowMs = START_MS + put * 500_000L;
+            value = pack(500 + put, "", value);
+        }
+
+        assertThat(zoneOf(value).history().sinceMs()).isEqualTo(Map.of(Cause.ENTER, START_MS));
+        assertThat(zoneOf(value).history().formerShapes())
+                .extracting(former -> former.shape().radiusM() + " until " + (former.untilMs() - START_MS))
+                .containsExactly("501.0 until 1000000", "502.0 until 1500000");
+    }
+
+    @Test
+    void formerShapesGiveWayWhenRoomIsShort() {
+        Map<String, String> puts = Map.of(KEY, pack(600, "", pack(500, "", null)));
+        assertThat(editions.fit(puts)).isEqualTo(puts);
+
+        state = stateWith(2, Map.of("list/full", "x".repeat(Registry.MAX_CHARS_OF_ORDERS - 100)));
+        Zone slim = zoneOf(editions.fit(puts).get(KEY));
+        assertThat(slim.history().formerShapes()).isEmpty();
+        assertThat(slim.history().sinceMs()).isEqualTo(Map.of(Cause.ENTER, START_MS));
+        assertThat(slim.rules()).isEqualTo(zoneOf(puts.get(KEY)).rules());
+    }
+
+    @Test
+    void aZoneThatANodeOfTheLastReleasePutsIsDatedAsItComes() throws IOException, InterruptedException {
+        for (int version = 2; version <= 3; version++) {
+            nowMs = START_MS + version;
+            byte[] text = feature(version, "").getBytes(StandardCharsets.UTF_8);
+            try (var deflated = new DeflaterInputStream(new ByteArrayInputStream(text))) {
+                String value = Shelf.stamped(Base64.getEncoder().encodeToString(deflated.readAllBytes()));
+                state = stateWith(version, Map.of(KEY, value));
+            }
+            listeners.forEach(Runnable::run);
+            while (editions.get().version() < version) {
+                Thread.sleep(5);
+            }
+        }
+
+        Zone zone = editions.get().book().zone("z");
+        assertThat(zone.history().sinceMs()).isEqualTo(Map.of(Cause.ENTER, START_MS + 2));
+        assertThat(zone.history().formerShapes()).extracting(FormerShape::untilMs).containsExactly(START_MS + 3);
+    }
+
+    private static ClusterState stateWith(long version, Map<String, String> orders) {
+        return new ClusterState(
+                version,
+                Topology.empty(new CellMap(0, 1)),
+                Map.of(Tables.LEVELS, Map.of("cluster", "3"), Tables.ORDERS, orders));
+    }
+
+    private String pack(int radiusM, String except, @Nullable String former) {
+        return editions.pack(Shelf.ZONES, "z", Json.MAPPER.readTree(feature(radiusM, except)), former);
+    }
+
+    private static String feature(int radiusM, String except) {
+        return """
                 {"type":"Feature","geometry":{"type":"Point","coordinates":[23,39]},
-                "properties":{"radius_m":500,"rules":[{"on":"enter","except":[%s]}]}}""".formatted(except);
-        return editions.pack(Shelf.ZONES, "z", Json.MAPPER.readTree(json), former);
+                "properties":{"radius_m":%d,"rules":[{"on":"enter","except":[%s]}]}}""".formatted(radiusM, except);
+    }
+
+    private static Zone zoneOf(String value) {
+        return (Zone) Shelf.orderOf(KEY, value);
     }
 
     private static long keyOf(String value) {
-        return Shelf.orderOf("zone/z", value).rules().iterator().next().key();
+        return zoneOf(value).rules().getFirst().key();
     }
 }
