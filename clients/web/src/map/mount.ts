@@ -41,8 +41,7 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   showTraffic(traffic, follow);
   followCamera(chart, traffic, follow);
   openOnTheAction(chart, follow);
-  chart.map.on('mousemove', ({ lngLat }) => (store.pointer.value = lngLat.toArray()));
-  chart.map.on('mouseout', () => (store.pointer.value = undefined));
+  followPointer(chart);
   chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
     void pointAt(lngLat.toArray(), CLICK_REACH_PX, traffic.tags.labelAt(clientX, clientY));
   });
@@ -50,6 +49,18 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
     if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
     if (key.startsWith('Arrow')) store.following.value = false;
   });
+}
+
+/** The map can move under a pointer that rests. */
+function followPointer({ map }: Chart): void {
+  let last: MouseEvent | undefined;
+  const locate = () => {
+    const { left, top } = map.getContainer().getBoundingClientRect();
+    store.pointer.value = last && map.unproject([last.clientX - left, last.clientY - top]).toArray();
+  };
+  map.on('mousemove', ({ originalEvent }) => ((last = originalEvent), locate()));
+  map.on('mouseout', () => ((last = undefined), locate()));
+  map.on('move', () => last && locate());
 }
 
 async function pointAt(place: LonLat, reachPx: number, labelled?: string): Promise<void> {

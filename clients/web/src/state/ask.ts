@@ -42,9 +42,13 @@ export async function askForCopy<T>(path: string): Promise<{ copy: T; ifUnchange
 }
 
 /** Like `askAny`, for a change whose reply is not needed. */
-export async function tellAny(method: string, path: string, posted?: object, condition?: Condition): Promise<void> {
+export async function tellAny(...change: Parameters<typeof sendAny>): Promise<void> {
+  await sendAny(...change);
+}
+
+export function sendAny(method: string, path: string, posted?: object, condition?: Condition): Promise<Response> {
   const asker = token.peek();
-  await requestAny(nodesInOrder(), (node) =>
+  return requestAny(nodesInOrder(), (node) =>
     (condition ? requestIf : request)(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
   );
 }

@@ -7,6 +7,17 @@ const VALID = /^(mmsi:\d{9}|imo:\d{7}|icao:~?[\da-f]{6}|(?!mmsi|imo|icao)[^:"]+:
 /** No feed gives another kind, so one that is not in quotes is taken for a slip. */
 const USUAL = /^(mmsi|imo|icao|uas|cot):/;
 
+/** No ship's IMO number begins so, but an MMSI does once a spreadsheet has dropped two zeros from it. */
+const SHORTENED_MMSI = /^[2-4]\d{6}$/;
+
+function hasWrongCheckDigit(identity: string): boolean {
+  const digits = /^imo:\d{7}$/.test(identity) ? Array.from(identity.slice(4), Number) : [0];
+  const last = digits.pop();
+  return digits.reduce((sum, digit, at) => sum + digit * (7 - at), 0) % 10 !== last;
+}
+
+const isUsual = (identity: string) => USUAL.test(identity) && !hasWrongCheckDigit(identity);
+
 const unquoted = (typed: string) => /^"(.*)"$/.exec(typed)?.[1]?.replaceAll('""', '"') ?? typed;
 
 function inForm(typed: string): string {
@@ -15,6 +26,12 @@ function inForm(typed: string): string {
     .replace(/^(uas|cot)\s*:\s*/i, (_, kind: string) => `${kind.toLowerCase()}:`)
     .replace(/^\d{9}$/, 'mmsi:$&')
     .replace(/^\d{7}$/, 'imo:$&');
+  if (SHORTENED_MMSI.test(typed))
+    throw new Error(`Not saved: "${typed}" is no ship's IMO number. If it is an MMSI, it has lost its leading zeros.`);
+  if (hasWrongCheckDigit(identity) && !typed.startsWith('"'))
+    throw new Error(
+      `Not saved: "${typed}" has the wrong check digit for an IMO number, and an MMSI has nine digits. If a ship does state it, put it in double quotes.`,
+    );
   if (VALID.test(identity) && (USUAL.test(identity) || typed.startsWith('"'))) return identity;
   throw new Error(
     `Not saved: "${typed}" is not an MMSI (nine digits), an IMO number (seven), or an identity such as icao:4ca123 or uas:SERIAL. If your sensors report it in just this form, put it in double quotes.`,
@@ -32,11 +49,11 @@ export const identitiesIn = (text: string) => [
   ),
 ];
 
-/** The cluster too takes an unusual kind only in quotes, which it leaves out. */
-export const asSent = (identity: string) => (USUAL.test(identity) ? identity : `"${identity}"`);
+/** The cluster too takes an unusual one only in quotes, which it leaves out. */
+export const asSent = (identity: string) => (isUsual(identity) ? identity : `"${identity}"`);
 
 /** A text that is read as these again. */
 export const asTyped = (identities: string[]) =>
   identities
-    .map((each) => (/[\s,;"]/.test(each) || !USUAL.test(each) ? `"${each.replaceAll('"', '""')}"` : each))
+    .map((each) => (/[\s,;"]/.test(each) || !isUsual(each) ? `"${each.replaceAll('"', '""')}"` : each))
     .join(', ');

@@ -2,11 +2,12 @@
 import type { Geometry } from 'geojson';
 import { countOf } from '../geo/units';
 import { hasStatus } from '../server/request';
-import { askForCopy, IF_NEW, tellAny } from './ask';
-import { newZoneId } from './zones';
+import { askForCopy, IF_NEW, sendAny } from './ask';
+import { newZoneId, remarkOn } from './zones';
 
 const MOST_NAMED = 5;
 const SETTING = /^(rules|radius_m|min_alt_m|max_alt_m|schedule)$/;
+const PLAIN_ID = /^(?=.*\p{L})[^/\p{C}]{1,64}$/u;
 
 interface Feature {
   id?: unknown;
@@ -58,6 +59,22 @@ function shapeOf({ geometry }: Feature, title: string): Geometry {
   );
 }
 
+/**
+ * A GeoPackage numbers its features, so GDAL moves their ids into a property. Other files have an `id` there too, which
+ * may be a count or stand for a group.
+ */
+function withIdsRestored(given: (Feature | null)[], saved: Feature[]): (Feature | null)[] {
+  const savedIds = new Set(saved.map(({ id }) => id));
+  const uses = new Map<unknown, number>();
+  const idOf = (feature: Feature | null) => (typeof feature?.id === 'string' ? feature.id : feature?.properties?.id);
+  for (const id of given.map(idOf)) uses.set(id, (uses.get(id) ?? 0) + 1);
+  return given.map((feature) => {
+    const { id, ...properties } = feature?.properties ?? {};
+    const isOwn = typeof id === 'string' && id === idOf(feature) && uses.get(id) === 1;
+    return isOwn && (savedIds.has(id) || PLAIN_ID.test(id)) ? { ...feature, id, properties } : feature;
+  });
+}
+
 /** Only a text id is kept, since programs number the features of every file alike. */
 function zoneOf(given: Feature | null, index: number) {
   const feature = given ?? {};
@@ -76,14 +93,17 @@ function warningOf(zones: Feature[], fate: string): string[] {
 
 const marksOf = (zone: Feature) => [nameOf(zone) ?? [], JSON.stringify(zone.geometry)].flat();
 
-/** Takes a Feature or a FeatureCollection, whole or not at all. It asks before it replaces or doubles a zone. */
-export async function importZones(file: Blob, agrees: (question: string) => boolean): Promise<void> {
+/**
+ * Takes a Feature or a FeatureCollection, whole or not at all, and returns a remark on it. It asks before it replaces or
+ * doubles a zone.
+ */
+export async function importZones(file: Blob, agrees: (question: string) => boolean): Promise<string> {
   const { given, crs } = await contentOf(file);
-  const read = given.map(zoneOf);
-  const features = read.map(({ zone }) => zone);
-  const [ids, marks] = [new Set<unknown>(features.map(({ id }) => id)), new Set(features.flatMap(marksOf))];
   const { copy, ifUnchanged } = await askForCopy<{ features: Feature[] }>('/v1/zones');
   const saved = copy.features;
+  const read = withIdsRestored(given, saved).map(zoneOf);
+  const features = read.map(({ zone }) => zone);
+  const [ids, marks] = [new Set<unknown>(features.map(({ id }) => id)), new Set(features.flatMap(marksOf))];
   const replaced = saved.filter(({ id }) => ids.has(id));
   const doubled = saved.filter((zone) => !ids.has(zone.id) && marksOf(zone).some((mark) => marks.has(mark)));
   const warnings = [
@@ -92,12 +112,13 @@ export async function importZones(file: Blob, agrees: (question: string) => bool
   ];
   if (warnings.length > 0 && !agrees([...warnings, 'Import it?'].join('\n'))) throw new Error('Nothing was imported.');
   try {
-    await tellAny(
+    const reply = await sendAny(
       'POST',
       '/v1/zones',
       { type: 'FeatureCollection', crs, features },
       replaced.length > 0 ? ifUnchanged : IF_NEW,
     );
+    return await remarkOn(reply);
   } catch (error) {
     if (hasStatus(error, 412))
       throw new Error(

@@ -3,7 +3,7 @@ import type { LineString, MultiPolygon, Point, Polygon } from 'geojson';
 import { bboxOf } from '../geo/mercator';
 import { poll } from '../server/polling';
 import { hasStatus } from '../server/request';
-import { askForCopy, tellAny, type Condition } from './ask';
+import { askForCopy, sendAny, type Condition } from './ask';
 import { editCount } from './sectors';
 import { camera } from './store';
 
@@ -57,14 +57,21 @@ export async function draftOf({ id }: Zone): Promise<Draft> {
 }
 
 const write = (method: string, { id, ifUnchanged }: Draft, feature?: object) =>
-  tellAny(method, pathOf(id), feature, ifUnchanged).catch((error: unknown) => {
+  sendAny(method, pathOf(id), feature, ifUnchanged).catch((error: unknown) => {
     if (!hasStatus(error, 412)) throw error;
     throw new Error('Not saved: this zone has been changed or deleted since you opened it. Cancel, and open it again.');
   });
 
+/** What a supervisor should know of zones that have been saved, if anything. */
+export async function remarkOn(saved: Response): Promise<string> {
+  const { unknown_keys: keys = [] } = (await saved.json().catch(() => ({}))) as { unknown_keys?: string[] };
+  const names = keys.map((key) => key.replace(/^properties\./, '')).join(', ');
+  return names && `These keys are unknown to Harbor Watch, and have no effect: ${names}.`;
+}
+
 export const saveZone = (zone: Draft) =>
-  write('PUT', zone, { type: 'Feature', geometry: zone.geometry, properties: zone.properties });
-export const deleteZone = (zone: Draft) => write('DELETE', zone);
+  write('PUT', zone, { type: 'Feature', geometry: zone.geometry, properties: zone.properties }).then(remarkOn);
+export const deleteZone = async (zone: Draft) => void (await write('DELETE', zone));
 
 /** The random end keeps a new zone from replacing one of the same name that is out of view. */
 export const newZoneId = (name: string) =>

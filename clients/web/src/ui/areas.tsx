@@ -1,5 +1,6 @@
 /** Sectors and zones: their lists, and how a new one is drawn. */
 import { signal } from '@preact/signals';
+import { useEffect } from 'preact/hooks';
 import { sectorsOf } from '../alerts/routing';
 import { lonNear, type LonLat } from '../geo/mercator';
 import { clockText, countOf } from '../geo/units';
@@ -7,6 +8,7 @@ import { hasStatus } from '../server/request';
 import type { Sector } from '../server/shapes';
 import { alerts } from '../state/alerts';
 import { IF_NEW, tellAny } from '../state/ask';
+import { leaveSector, pathOfSector, relief, takeSector } from '../state/holding';
 import { caller } from '../state/remote';
 import { sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
@@ -27,14 +29,14 @@ const searched = signal<Zone>();
 onChangeOfOfficer(() => (searched.value = undefined));
 onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false, undefined, undefined]));
 
-const pathOf = (sector: string) => `/v1/sectors/${encodeURIComponent(sector)}`;
-
 /** `seen` is the sector as the supervisor knows it, if at all. */
 const writeSector = (method: string, name: string, seen?: Sector, posted?: object) =>
-  tellAny(method, pathOf(name), posted, seen ? { 'If-Match': seen.etag ?? '""' } : IF_NEW).catch((error: unknown) => {
-    if (!hasStatus(error, 412)) throw error;
-    throw new Error(`Not saved: ${name} has been changed meanwhile. Look at it, and try again.`);
-  });
+  tellAny(method, pathOfSector(name), posted, seen ? { 'If-Match': seen.etag ?? '""' } : IF_NEW).catch(
+    (error: unknown) => {
+      if (!hasStatus(error, 412)) throw error;
+      throw new Error(`Not saved: ${name} has been changed meanwhile. Look at it, and try again.`);
+    },
+  );
 
 function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<void>) => void }) {
   const { name, held } = sector;
@@ -48,7 +50,7 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
           <bdi>{held ? `${held.by} since ${clockText(held.time)}` : 'Nobody'}</bdi>, {countOf(open, 'open alert')}
         </small>
       </p>
-      <button onClick={() => edit(tellAny('POST', `${pathOf(name)}/holder`, { action: isOwn ? 'leave' : 'take' }))}>
+      <button onClick={() => edit(isOwn ? leaveSector(name) : takeSector(sector))}>
         {isOwn ? 'Leave' : held ? 'Relieve' : 'Take'}
       </button>
       {supervises.value && (
@@ -60,6 +62,8 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
 
 function Lists() {
   const { edit, fail, outcome } = useEdits();
+  // The dialog covers the bar that says so.
+  useEffect(() => relief.subscribe((words) => words && fail(new Error(words))), []);
   const open = (zone: Zone) => draftOf(zone).then((draft) => areasOpen.peek() && (edited.value ??= draft), fail);
   const take = (input: HTMLInputElement) => {
     const file = input.files?.[0];

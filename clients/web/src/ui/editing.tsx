@@ -25,16 +25,19 @@ function failLate(error: unknown): void {
   barOutcome.value = { text: `Your earlier change under Areas failed. ${explain(error)}`, bad: true };
 }
 
-/** Gives a function that sends a change, and the line that says how that went. */
+/** Gives a function that sends a change, and the line that says how that went. A change may end in a remark for that line. */
 export function useEdits() {
   const said = useSignal({ text: '', bad: false });
   const isShown = useIsShown();
   const fail = (error: unknown) => (said.value = { text: explain(error), bad: true });
-  const edit = (change: Promise<void>, onSaved?: () => void) => {
+  const edit = (change: Promise<unknown>, onSaved?: () => void) => {
     said.value = { text: 'Saving…', bad: false };
     void change
-      .then(() => {
-        said.value = { text: 'Saved.', bad: false };
+      .then((result) => {
+        const remark = typeof result === 'string' ? result : '';
+        said.value = { text: `Saved. ${remark}`.trim(), bad: remark !== '' };
+        // The form may be about to close.
+        if (remark && (onSaved ?? !isShown.current)) barOutcome.value = said.value;
         if (isShown.current) onSaved?.();
       })
       .catch((error: unknown) => (isShown.current ? fail(error) : failLate(error)))

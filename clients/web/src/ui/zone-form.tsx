@@ -124,7 +124,7 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
   const bounds = boundsOf(zone.properties);
   const save = async () => {
     const read = { ...properties.value, rules: properties.value.rules?.map(withExceptionsRead) };
-    await saveZone({ ...zone, id: id.value, properties: read });
+    return await saveZone({ ...zone, id: id.value, properties: read });
   };
   const submit = (event: Event) => {
     event.preventDefault();

@@ -76,6 +76,19 @@ test('the ruler takes a ship by its label or its edge, names its ends, and keeps
   await soon(textOf(page, '.reading')).toMatch(/^1\.20? NM/);
 });
 
+test("the pointer's position follows the map when that moves under it", async () => {
+  const page = await open('pointer', 'officer', 1, 'at=0,12,13');
+  await desk.keepReporting({ identity: 'mmsi:240000621', lat: 5.5, lon: 14.5 });
+  await desk.trackOf('mmsi:240000621');
+  await page.locator('.map').hover();
+  await page.keyboard.press('/');
+  await page.keyboard.type('240000621');
+  await page.getByRole('option').first().waitFor();
+  await page.keyboard.press('Enter');
+
+  await expect.poll(textOf(page, '.legend'), { timeout: 15_000 }).toMatch(/14°(29|30)/);
+});
+
 test('an alert sounds for whoever holds its sector, until it is shelved, and is then in playback', async () => {
   const view = 'at=39,23,12';
   const [chief, first, relief] = [

@@ -34,6 +34,8 @@ const propertiesOf = (id: string) => async () => (await desk.cluster.read<Zone>(
 const listed = async () =>
   (await desk.cluster.read<WatchList>('/v1/watchlists/console')).entries?.map(({ identity }) => identity);
 
+const statusOf = (page: Page) => textOf(page, '.areas > [role=status]');
+
 test("a zone's form starts from the newest copy, and neither undoes a colleague's change nor brings a zone back", async () => {
   await saveZones(desk.cluster, circle('quay', 10, 20, { name: 'Quay' }));
   const [one, other] = [await openAreas(10), await openAreas(10, 2)];
@@ -352,4 +354,75 @@ test('a save that fails after its form has been closed still says so', async () 
   });
   for (const name of ['Save', 'Cancel', 'Close']) await click(page, name);
   await soon(textOf(page, '.corrected .problem')).toContain('changed or deleted');
+});
+
+test('a number that no ship has is refused, unless it is in quotes', async () => {
+  await desk.cluster.send('PUT', '/v1/watchlists/console', { entries: [] });
+  const page = await openLists();
+  for (const [pasted, words] of [
+    ['IMO 9074728', 'check digit'],
+    ['2371000', 'zeros'],
+    ['2371001', 'zeros'],
+    ['9074728', 'check digit'],
+  ] as const) {
+    await add(page, pasted);
+    await expect
+      .poll(textOf(page, 'details [role=status]'), { timeout: 10_000 })
+      .toMatch(new RegExp(`${pasted}.*${words}`));
+  }
+  await add(page, '"imo:9074728"');
+  await soon(listed).toEqual(['imo:9074728']);
+  await add(page, '9074729');
+  await soon(listed).toEqual(['imo:9074729', 'imo:9074728']);
+});
+
+test('zones that have been through a GeoPackage replace themselves, and others keep apart', async () => {
+  await saveZones(desk.cluster, circle('ford', 14, 20, { name: 'Ford' }));
+  const page = await openAreas(14);
+  let question = '';
+  page.on('dialog', (dialog) => ((question = dialog.message()), void dialog.accept()));
+  await upload(page, [
+    { ...circle(undefined, 14, 20, { id: 'ford', name: 'Ford', radius_m: 600 }), id: 1 },
+    ...['7', 'a/b', 'same', 'same'].map((id) => circle(undefined, 14, 20.01, { id })),
+  ]);
+  await soon(statusOf(page)).toMatch(/^Saved/);
+  expect(question).toMatch(/replaces.*rules: Ford/);
+  expect(await propertiesOf('ford')()).toEqual({ name: 'Ford', radius_m: 600 });
+  await soon(() => page.locator('.areas > ul bdi', { hasText: /^(Ford|zone-)/ }).count()).toBe(5);
+});
+
+test('keys that the cluster does not know are named after an import and after a change', async () => {
+  const page = await openAreas(21);
+  await upload(page, [circle('butts', 21, 20, { name: 'Butts', rule: [{ on: 'enter' }], OBJECTID: 4 })]);
+  await soon(statusOf(page)).toMatch(/^Saved/);
+  expect(await problemOf(page)()).toMatch(/no effect: OBJECTID, rule\./);
+  await click(page, 'Edit');
+  await click(page, 'Save');
+  await soon(textOf(page, '.corrected')).toMatch(/no effect: OBJECTID, rule\./);
+});
+
+test('taking a sector removes no colleague unseen, and one who is relieved is told', async () => {
+  await desk.cluster.save('/v1/sectors/South', '{"corners":[[40,19],[41,19],[40,20]]}');
+  const sit = async (name: string, node: number) => {
+    const page = await desk.open('at=29,20,12', undefined, node, await desk.cluster.issue(name, 'officer'));
+    await click(page, 'Areas');
+    return { page, button: page.locator('.areas li', { hasText: 'South' }).getByRole('button') };
+  };
+  const [first, second] = [await sit('Ada', 1), await sit('Ben', 2)];
+  await beforeWriteTo(second.page, /South\/holder/, async () => {
+    await first.button.click();
+    await soon(() => first.button.innerText()).toBe('Leave');
+  });
+  await second.button.click();
+  await soon(statusOf(second.page)).toMatch(/Saved|Ada/);
+  expect(await problemOf(second.page)()).toContain('Ada has taken South');
+
+  await second.page.unrouteAll();
+  await soon(() => second.button.innerText()).toBe('Relieve');
+  await second.button.click();
+  await soon(textOf(first.page, '.corrected .problem')).toContain('Ben has relieved you of South');
+  await soon(statusOf(first.page)).toContain('Ben has relieved you of South');
+  await second.button.click();
+  await soon(() => second.button.innerText()).toBe('Take');
+  expect(await textOf(second.page, '.corrected')()).toBe('');
 });

@@ -67,6 +67,29 @@ final class SectorHoldersTest {
         assertFree();
     }
 
+    @Test
+    void aTakeWithAConditionRelievesOnlyTheHolderThatItNames() {
+        assertThat(takeIf("If-None-Match", "*")).isEqualTo(412);
+        assertThat(takeIf("If-Match", "\"another\"")).isEqualTo(412);
+        assertThat(sectors()).contains(holder.id());
+
+        assertThat(takeIf("If-Match", '"' + holder.id() + '"')).isEqualTo(200);
+        assertThat(takeIf("If-None-Match", "*")).as("sent again").isEqualTo(200);
+        assertThat(sectors()).doesNotContain(holder.id());
+    }
+
+    @Test
+    void aHolderWhoHasSignedOutBarsNoTake() {
+        tokens.endSession(holder.hash()).join();
+        assertThat(takeIf("If-None-Match", "*")).isEqualTo(200);
+    }
+
+    private int takeIf(String header, String value) {
+        return server.send(server.post("/v1/sectors/North/holder", TestServer.ADMIN, "{\"action\":\"take\"}")
+                        .header(header, value))
+                .statusCode();
+    }
+
     private void assertFree() {
         assertThat(sectors()).contains("North").doesNotContain("held");
     }

@@ -1,5 +1,6 @@
 package harborwatch.api.alerts;
 
+import java.util.function.UnaryOperator;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -118,14 +119,17 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
     private void hold(RoutingContext request) {
         String name = nameIn(request);
         Grant caller = Routes.caller(request);
-        switch (Params.order(request, "action").path("action").stringValue("")) {
-            case "take" -> listAfter(request, "taken", registry.sync().thenCompose(_ -> take(name, caller)));
+        JsonNode body = Params.jsonBody(request);
+        Json.refuseOtherKeys(body, "action");
+        Precondition seen = Precondition.of(request, UnaryOperator.identity());
+        switch (body.path("action").stringValue("")) {
+            case "take" -> listAfter(request, "taken", registry.sync().thenCompose(_ -> take(name, caller, seen)));
             case "leave" -> listAfter(request, "left", registry.sync().thenCompose(_ -> leave(name, caller)));
             default -> throw new ApiException(400, "action must be take or leave");
         }
     }
 
-    private CompletableFuture<Void> take(String name, Grant caller) {
+    private CompletableFuture<Void> take(String name, Grant caller, Precondition seen) {
         if (!registry.table(TABLE).containsKey(name)) {
             throw new ApiException(404, "no sector has that name");
         }
@@ -133,7 +137,26 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
             throw new ApiException(409, "your groups let you hold only " + String.join(", ", caller.sectors()));
         }
         var holder = new Holder(caller.id(), caller.name(), clock.millis());
-        return registry.update(HOLDERS, Map.of(name, Json.MAPPER.writeValueAsString(holder)), Set.of());
+        Map<String, String> puts = Map.of(name, Json.MAPPER.writeValueAsString(holder));
+        if (!seen.isGiven()) {
+            return registry.update(HOLDERS, puts, Set.of());
+        }
+        var unchanged = new Registry.Expected(HOLDERS, name, registry.table(HOLDERS).get(name));
+        checkHolder(name, caller, seen);
+        return registry.update(HOLDERS, puts, Set.of(), List.of(unchanged))
+                // A colleague may have come between the check and the decision.
+                .exceptionallyCompose(failure -> registry.sync().thenCompose(_ -> {
+                    checkHolder(name, caller, seen);
+                    return CompletableFuture.failedFuture(failure);
+                }));
+    }
+
+    /** Throws if a colleague holds a sector whom the caller has not named, by the id of their token, as the one to relieve. */
+    private void checkHolder(String name, Grant caller, Precondition seen) {
+        Holder held = holders().get(name);
+        if (held != null && !held.token.equals(caller.id()) && !('"' + held.token + '"').equals(seen.ifMatch())) {
+            throw new ApiException(412, "%s has taken %s meanwhile, and still holds it".formatted(held.by, name));
+        }
     }
 
     public CompletableFuture<Void> leaveAll(Grant caller) {
