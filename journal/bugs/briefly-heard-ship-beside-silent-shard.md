@@ -1,8 +1,9 @@
-# A ship that is heard too briefly to be confirmed raises no alert while a shard runs 0.12.0, or is away for two minutes
+# A ship that was heard too briefly to be confirmed raised no alert while a shard was away for two minutes
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: an independent test of the fixes of the rules
-- Test: `RuleAlertsTest.butATrueShipIsCalled`
+- Test: `RuleAlertsTest.besideAShardThatDoesNotAnswerSheIsCalledInDoubtAfterTheWait`
 
-That shard may have her true track. Judging her all the same was tried, and [raised alarms for false fixes](false-fixes-raise-alarm-in-mixed-cluster.md).
+That shard may have her true track, so the wait used to end in nothing. It now ends in an alert with `doubt`. The price is that a few false fixes of one of that shard's ships raise such an alert too.
+[They once did](false-fixes-raise-alarm-in-mixed-cluster.md) after 20 s, with no doubt, and all through an upgrade.

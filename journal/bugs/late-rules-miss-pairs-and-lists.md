@@ -1,12 +1,12 @@
-# If none of a shard's living replicas can get a redrawn zone or a rule about pairs or silence for two minutes, it judges without it
+# A shard that could not get a redrawn zone or a rule about pairs or silence judged without it, and nobody was told
 
-- State: open
+- State: fixed
 - Kind: rules
 - Found by: a review of the fix for late zones
-- Test: `RuleAlertsTest.soItDoesByARedrawnZone`
+- Test: `RuleAlertsTest.andOneWarningNamesThePeriodSinceOtherRulesCannotCatchUp`
 
-[The kept ways](zone-unjudged-after-two-minutes-without-it.md) are judged one at a time, and only by the zones' rules that the shard has noted as new. There is room for 100,000
-tracks. A ship that has meanwhile gone to another shard within the zone is called by both.
+[The kept ways](zone-unjudged-after-two-minutes-without-it.md) are judged one at a time, by new zones and by [late lists](late-list-misses-ended-ship.md). They do not say what was raised on them,
+so judging them by a redrawn zone would call ships twice. That is still so, and such an occurrence still has no alert of its own.
 
-[Late lists are now judged](late-list-misses-ended-ship.md), but only if the worker is still the one that lacked them. The ways do not say what was raised on them, so judging them by all lists, or by a redrawn
-zone, would call ships twice.
+A shard that has lacked confirmed rules for 10 s now raises one warning, which names the period and is active until they come. It has a cause of its own, `rules`,
+which 0.13.0 could not read, so it needs level 4. As a `sensor` alert it would have had no sensor.

@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.model.alert.Cause;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import harborwatch.alerts.patrol.Alerter;
@@ -40,12 +41,15 @@ final class RuleAlerts implements Alerter {
     /** In place of a rule's key, for the alert that says that rules are crowded out. */
     private static final long CROWDED_OUT = -1;
 
+    private static final String STRAY = "heard only briefly, and a shard that may have its true track did not answer";
+
     final Cases cases;
     final Patrol patrol;
 
     private final int shard;
     private final Tables tables;
     private final LongSupplier newIds;
+    private final MissingRulesWarning missingRules;
     /** The open alerts, by rule. It is counted again at each review. */
     private final Multiset<Long> open = HashMultiset.create();
 
@@ -60,6 +64,8 @@ final class RuleAlerts implements Alerter {
         this.newIds = newIds;
         cases = new Cases(shard, tables, Table.RULE_CASES);
         patrol = new Patrol(shard, tables, beat, this);
+        missingRules = new MissingRulesWarning(shard, cases, newIds, beat.level());
+        cases.all().forEach(missingRules::resume);
     }
 
     /** Returns the cases that have come, or have a new anchor. */
@@ -73,6 +79,7 @@ final class RuleAlerts implements Alerter {
             review();
         }
         patrol.step(turn.changes(), turn.observations(), heirs, nowMs);
+        missingRules.follow(patrol.isUpToDate(), nowMs);
         settle();
         return arrivals;
     }
@@ -91,6 +98,7 @@ final class RuleAlerts implements Alerter {
         raised.alert.identity = subject.identity();
         raised.alert.place = subject.place();
         raised.alert.text = rule.text();
+        raised.alert.doubt = subject.mayBeAStray() ? STRAY : null;
         if (other != null) {
             raised.alert.otherTrack = other.track();
             raised.alert.otherIdentity = other.identity();
@@ -179,7 +187,7 @@ final class RuleAlerts implements Alerter {
         if (tables.hasDeparted(one.track)) {
             return;
         }
-        if (one.isActive()) {
+        if (one.isActive() && one.alert.on != Cause.RULES) {
             // Its end may have been unsaved. With a hold again, it is judged again.
             unsettled.add(one.track);
         }

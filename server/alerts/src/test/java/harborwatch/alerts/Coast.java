@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.model.Levels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.patrol.Beat;
@@ -59,6 +60,7 @@ final class Coast {
     boolean losesNeighbourSummaries;
 
     long versionSkip;
+    int level = Levels.FOURTH;
 
     /** The others have yet to be added. */
     int knownShards = SHARDS;
@@ -308,7 +310,7 @@ final class Coast {
 
         void step() {
             if (watch == null || forgets) {
-                var beat = new Beat(() -> rules[number], () -> SMALL_CELLS, () -> committed);
+                var beat = new Beat(() -> rules[number], () -> SMALL_CELLS, () -> committed, () -> level);
                 watch = new Watch(
                         number,
                         tables,

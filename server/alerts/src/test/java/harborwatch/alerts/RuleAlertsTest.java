@@ -1,5 +1,6 @@
 package harborwatch.alerts;
 
+import harborwatch.model.Levels;
 import harborwatch.alerts.rules.Puts;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -482,13 +483,13 @@ final class RuleAlertsTest {
         sail(ending, 500);
         ending.ends();
         coast.step();
-        assertThat(coast.alerts).hasSize(3);
+        assertThat(byRules()).hasSize(3);
 
         coast.forgets = forgets;
         coast.rules[0] = coast.rules[1];
         coast.pass(3_000);
         sail(staying, 10);
-        assertThat(coast.alerts).hasSize(6);
+        assertThat(byRules()).hasSize(6);
         assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id, staying.id);
         sail(staying, 3_000);
         assertThat(coast.active()).isEmpty();
@@ -507,23 +508,45 @@ final class RuleAlertsTest {
         coast.step();
         sail(staying, 6_010);
 
-        assertThat(coast.alerts.values())
+        assertThat(byRules())
                 .extracting(Alert::identity)
                 .containsExactlyInAnyOrder(SHIP, OTHER, "uas:staying");
         assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id);
     }
 
-    @Test
-    @KnownBug("late-rules-miss-pairs-and-lists")
-    void soItDoesByARedrawnZone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneWarningNamesThePeriodSinceOtherRulesCannotCatchUp(boolean forgets) {
         order(zone(1_500, Cause.ENTER));
         withhold(zone(0, Cause.ENTER));
         sailing(0, SHIP, -500).ends();
-        coast.pass(180_000);
-        coast.rules[0] = coast.rules[1];
-        coast.step();
+        coast.pass(9_000);
+        assertThat(coast.alerts).isEmpty();
+        coast.pass(3_000);
+        coast.forgets = forgets;
+        coast.pass(168_000);
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.priority() == Priority.WARNING);
+        assertThat(act(0, Action.ACKNOWLEDGE, coast.only())).isEqualTo(Result.DONE);
 
-        assertThat(coast.alerts).hasSize(1);
+        coast.rules[0] = coast.rules[1];
+        coast.pass(300);
+        assertThat(coast.alerts.values())
+                .filteredOn(alert -> alert.zone() == null && alert.isClosed())
+                .singleElement()
+                .satisfies(alert -> assertThat(alert.text()).contains("2027-01-15T08:00:00Z", "2027-01-15T08:03:00Z"));
+    }
+
+    @Test
+    void butNotWhileANodeMayRunAReleaseThatCannotReadIt() {
+        coast.level = Levels.THIRD;
+        withhold(zone(0, Cause.ENTER));
+        coast.pass(60_000);
+
+        assertThat(coast.alerts).isEmpty();
+    }
+
+    private List<Alert> byRules() {
+        return coast.alerts.values().stream().filter(alert -> alert.zone() != null).toList();
     }
 
     private static WatchList listOf(long key, String identity) {
@@ -635,17 +658,28 @@ final class RuleAlertsTest {
         coast.pass(1_000);
     }
 
-    @Test
-    void falseFixesRaiseNothingBesideAShardThatDoesNotAnswer() {
-        hearBrieflyBesideSilentShards(SHIP);
+    /** Until that shard answers, false fixes of a ship that it has cannot be told from a true ship's. */
+    @ParameterizedTest
+    @ValueSource(strings = {SHIP, OTHER})
+    void besideAShardThatDoesNotAnswerSheIsCalledInDoubtAfterTheWait(String identity) {
+        hearBrieflyBesideSilentShards(identity);
+        coast.pass(110_000);
         assertThat(coast.alerts).isEmpty();
+
+        coast.pass(90_000);
+        assertThat(coast.only().doubt()).contains("did not answer");
     }
 
-    @Test
-    @KnownBug("briefly-heard-ship-beside-silent-shard")
-    void butATrueShipIsCalled() {
-        hearBrieflyBesideSilentShards(OTHER);
-        assertThat(coast.alerts).hasSize(1);
+    @ParameterizedTest
+    @CsvSource({SHIP + ",0", OTHER + ",1"})
+    void anAnswerLateInTheWaitLeavesNoDoubt(String identity, int alerts) {
+        hearBrieflyBesideSilentShards(identity);
+        coast.pass(100_000);
+        coast.losesNeighbourSummaries = false;
+        coast.pass(3_000);
+        coast.pass(100_000);
+
+        assertThat(coast.alerts.values()).hasSize(alerts).allMatch(alert -> alert.doubt() == null);
     }
 
     private void hearBrieflyBesideSilentShards(String identity) {
@@ -656,7 +690,7 @@ final class RuleAlertsTest {
         brief.isUnconfirmed = true;
         sail(brief, 0, 10);
         brief.ends();
-        coast.pass(200_000);
+        coast.step();
     }
 
     /** The first shard pledges to judge by some orders, and then has a worker that lacks them. */

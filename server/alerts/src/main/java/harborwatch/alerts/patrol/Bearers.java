@@ -27,10 +27,17 @@ final class Bearers {
     /** A stray's track ends this long after its ship's at most, unless it lies at anchor. */
     private static final long LATELY_MS = 120_000;
 
-    /** A shard that has not answered by then may have the ship, as it mostly does. One of 0.12.0 never answers. */
+    /** A shard that answers later may have forgotten the ship. */
     private static final long LONGEST_WAIT_MS = LATELY_MS;
 
-    private record Inquiry(long sinceMs, Set<Integer> deniedBy, List<Consumer<Boolean>> askers) {}
+    enum Answer {
+        YES,
+        NO,
+        /** Some shard has been silent, and the others say no. */
+        UNKNOWN
+    }
+
+    private record Inquiry(long sinceMs, Set<Integer> deniedBy, List<Consumer<Answer>> askers) {}
 
     private final int shard;
     private final Tables tables;
@@ -72,7 +79,7 @@ final class Bearers {
     }
 
     /** {@code onAnswer} is told whether any track has it. */
-    void ask(long identity, Consumer<Boolean> onAnswer) {
+    void ask(long identity, Consumer<Answer> onAnswer) {
         inquiries
                 .computeIfAbsent(identity, _ -> new Inquiry(nowMs, new HashSet<>(), new ArrayList<>()))
                 .askers
@@ -87,7 +94,7 @@ final class Bearers {
             long identity = in.getLong();
             Inquiry inquiry = inquiries.get(identity);
             if (in.getByte() != 0) {
-                answer(identity, true);
+                answer(identity, Answer.YES);
             } else if (inquiry != null) {
                 inquiry.deniedBy.add(sender);
             }
@@ -111,11 +118,12 @@ final class Bearers {
                 neighbourSummaryTo.apply(asker).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
         askedBy.clear();
         new LinkedHashMap<>(inquiries).forEach((identity, inquiry) -> {
-            boolean isHere = borne.contains(identity.longValue());
-            if (isHere || Math.abs(nowMs - inquiry.sinceMs) > LONGEST_WAIT_MS) {
-                answer(identity, true);
+            if (borne.contains(identity.longValue())) {
+                answer(identity, Answer.YES);
             } else if (inquiry.deniedBy.containsAll(otherShards)) {
-                answer(identity, false);
+                answer(identity, Answer.NO);
+            } else if (Math.abs(nowMs - inquiry.sinceMs) > LONGEST_WAIT_MS) {
+                answer(identity, Answer.UNKNOWN);
             } else {
                 otherShards.forEach(
                         other -> neighbourSummaryTo.apply(other).sought.putLong(identity));
@@ -148,10 +156,10 @@ final class Bearers {
         return contact.whereabouts.lastJudged() != null;
     }
 
-    private void answer(long identity, boolean isBorne) {
+    private void answer(long identity, Answer answer) {
         Inquiry inquiry = inquiries.remove(identity);
         if (inquiry != null) {
-            inquiry.askers.forEach(asker -> asker.accept(isBorne));
+            inquiry.askers.forEach(asker -> asker.accept(answer));
         }
     }
 }

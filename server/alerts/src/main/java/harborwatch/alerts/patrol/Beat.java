@@ -1,5 +1,7 @@
 package harborwatch.alerts.patrol;
 
+import harborwatch.model.Levels;
+import java.util.function.IntSupplier;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
 import harborwatch.model.TrackTable;
@@ -10,7 +12,13 @@ import java.util.function.Supplier;
  *
  * @param cells who is said to own what
  * @param committed the shard's tracks as of its last commit
+ * @param level the cluster's
  */
-public record Beat(Supplier<Edition> editions, Supplier<CellMap> cells, Supplier<TrackTable> committed) {
+public record Beat(Supplier<Edition> editions, Supplier<CellMap> cells, Supplier<TrackTable> committed, IntSupplier level) {
     public static final Beat WITHOUT_RULES = new Beat(() -> Edition.BLANK, () -> new CellMap(0, 1), TrackTable::new);
+
+    /** Outside a cluster. */
+    public Beat(Supplier<Edition> editions, Supplier<CellMap> cells, Supplier<TrackTable> committed) {
+        this(editions, cells, committed, () -> Levels.FOURTH);
+    }
 }

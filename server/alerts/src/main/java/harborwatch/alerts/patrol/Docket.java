@@ -161,9 +161,10 @@ final class Docket {
             return;
         }
         bearers.ask(over.contact().pose.identity, isBorne -> {
-            if (isBorne) {
+            if (isBorne == Bearers.Answer.YES) {
                 endedWays.delete(over);
             } else {
+                over.contact().pose.mayBeAStray = isBorne == Bearers.Answer.UNKNOWN;
                 ended.add(over);
             }
         });

@@ -86,6 +86,11 @@ public final class Patrol {
         return edition.version();
     }
 
+    /** Whether that has all that the shard has confirmed. */
+    public boolean isUpToDate() {
+        return isUpToDate(edition);
+    }
+
     /** Tracks from another shard, as that last judged them. Call it once their rows are in the tables. */
     public void noteArriving(TrackRows tracks) {
         Edition newest = beat.editions().get();

@@ -62,6 +62,9 @@ public final class Pose {
     long seenMs;
     boolean hasParted;
 
+    /** Its few fixes may be wild ones of a ship that has a track elsewhere. This is of the track, so {@link #set} keeps it. */
+    boolean mayBeAStray;
+
     private @Nullable String identityText;
 
     Pose(long track) {
@@ -74,6 +77,10 @@ public final class Pose {
 
     public @Nullable String identity() {
         return Identity.text(identity, identityText);
+    }
+
+    public boolean mayBeAStray() {
+        return mayBeAStray;
     }
 
     public Place place() {

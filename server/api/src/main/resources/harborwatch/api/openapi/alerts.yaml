@@ -225,6 +225,8 @@ paths:
       summary: Takes a sector, also from another officer, or leaves it
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: If-None-Match, in: header, description: 'With `*`, a take gets 412 if another officer holds the sector.', schema: {type: string}}
+        - {name: If-Match, in: header, description: 'The `token` of the holder to relieve, in double quotes. A take gets 412 if another holds it.', schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -305,7 +307,7 @@ components:
       properties:
         alert: {type: string, description: One id for one occurrence.}
         version: {type: integer, format: int64}
-        'on': {type: string, enum: [distress, sensor, enter, exit, cross, dwell, drag, collision, dark, spoof, listed, meet, loiter, archive]}
+        'on': {type: string, enum: [distress, sensor, enter, exit, cross, dwell, drag, collision, dark, spoof, listed, meet, loiter, archive, rules]}
         priority: {type: string, enum: [emergency, alarm, warning, caution]}
         emergency: {type: string, description: Absent if a text only mentions distress.}
         track: {type: string}

@@ -17,9 +17,11 @@ public enum Cause {
     LISTED,
     MEET,
     LOITER,
-    ARCHIVE;
+    ARCHIVE,
+    /** A shard lacks confirmed zones or watch lists. It needs level 4. */
+    RULES;
 
-    /** A zone or a watch list raises it. */
+    /** A zone or a watch list raises it, or the lack of one. */
     public boolean isRule() {
         return this != DISTRESS && this != SENSOR && this != ARCHIVE;
     }

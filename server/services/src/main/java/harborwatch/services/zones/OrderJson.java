@@ -40,7 +40,7 @@ public final class OrderJson {
     private static final int MOST_IDENTITIES = 20_000;
     private static final int LONGEST_IDENTITY = 128;
     private static final List<Cause> CAUSES = Arrays.stream(Cause.values())
-            .filter(on -> on.isRule() && on != Cause.LISTED)
+            .filter(on -> on.isRule() && on != Cause.LISTED && on != Cause.RULES)
             .toList();
 
     private OrderJson() {}

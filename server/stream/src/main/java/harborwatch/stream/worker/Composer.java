@@ -387,7 +387,7 @@ final class Composer {
     /** Made within a step, since it reads the tables and may fail on them. */
     private Watch watch() {
         if (watch == null) {
-            var beat = new Beat(context.rules(), context.directory()::cells, state::trackTable);
+            var beat = new Beat(context.rules(), context.directory()::cells, state::trackTable, () -> state.level);
             watch = new Watch(
                     shard,
                     tables,
