@@ -54,13 +54,14 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
 /** The map can move under a pointer that rests. */
 function followPointer({ map }: Chart): void {
   let last: MouseEvent | undefined;
-  const locate = () => {
+  const locate = (event?: MouseEvent) => {
     const { left, top } = map.getContainer().getBoundingClientRect();
-    store.pointer.value = last && map.unproject([last.clientX - left, last.clientY - top]).toArray();
+    last = event;
+    store.pointer.value = event && map.unproject([event.clientX - left, event.clientY - top]).toArray();
   };
-  map.on('mousemove', ({ originalEvent }) => ((last = originalEvent), locate()));
-  map.on('mouseout', () => ((last = undefined), locate()));
-  map.on('move', () => last && locate());
+  map.on('mousemove', ({ originalEvent }) => locate(originalEvent));
+  map.on('mouseout', () => locate());
+  map.on('move', () => last && locate(last));
 }
 
 async function pointAt(place: LonLat, reachPx: number, labelled?: string): Promise<void> {

@@ -44,10 +44,15 @@ final class MissingRulesWarning {
             Actions.closeIfDone(active, nowMs);
             cases.touch(active);
             active = null;
-        } else if (!hasRules && active == null && nowMs - missingSinceMs >= AFTER_MS && level.getAsInt() >= Levels.FOURTH) {
-            var alert = new AlertDraft(newIds.getAsLong(), Cause.RULES, Priority.WARNING, nowMs, new Origin(0, 0, nowMs));
-            alert.text = "From %s, shard %d lacked the newest zones and watch lists, so their alerts may be late or missing."
-                    .formatted(secondOf(missingSinceMs), shard);
+        } else if (!hasRules
+                && active == null
+                && nowMs - missingSinceMs >= AFTER_MS
+                && level.getAsInt() >= Levels.FOURTH) {
+            var alert =
+                    new AlertDraft(newIds.getAsLong(), Cause.RULES, Priority.WARNING, nowMs, new Origin(0, 0, nowMs));
+            alert.text =
+                    "From %s, shard %d lacked the newest zones and watch lists, so their alerts may be late or missing."
+                            .formatted(secondOf(missingSinceMs), shard);
             active = new Case(alert);
             cases.add(active);
         }

@@ -1,6 +1,5 @@
 package harborwatch.alerts;
 
-import harborwatch.model.alert.Cause;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import harborwatch.alerts.patrol.Alerter;
@@ -13,6 +12,7 @@ import harborwatch.alerts.rules.Rule;
 import harborwatch.model.Tables;
 import harborwatch.model.alert.Alert.Origin;
 import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Fleet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

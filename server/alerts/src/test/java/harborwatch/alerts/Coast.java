@@ -1,6 +1,5 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Levels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.patrol.Beat;
@@ -10,6 +9,7 @@ import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.Status;

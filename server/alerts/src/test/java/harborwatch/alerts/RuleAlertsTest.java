@@ -1,7 +1,5 @@
 package harborwatch.alerts;
 
-import harborwatch.model.Levels;
-import harborwatch.alerts.rules.Puts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,6 +10,7 @@ import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Puts;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
@@ -19,6 +18,7 @@ import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
@@ -508,9 +508,7 @@ final class RuleAlertsTest {
         coast.step();
         sail(staying, 6_010);
 
-        assertThat(byRules())
-                .extracting(Alert::identity)
-                .containsExactlyInAnyOrder(SHIP, OTHER, "uas:staying");
+        assertThat(byRules()).extracting(Alert::identity).containsExactlyInAnyOrder(SHIP, OTHER, "uas:staying");
         assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id);
     }
 
@@ -546,7 +544,9 @@ final class RuleAlertsTest {
     }
 
     private List<Alert> byRules() {
-        return coast.alerts.values().stream().filter(alert -> alert.zone() != null).toList();
+        return coast.alerts.values().stream()
+                .filter(alert -> alert.zone() != null)
+                .toList();
     }
 
     private static WatchList listOf(long key, String identity) {

@@ -68,7 +68,10 @@ final class Arrears {
         tables.put(TableRow.onShard(
                 JUDGED_BY,
                 shard,
-                new ByteWriter(2 * Long.BYTES).putLong(lacking.version()).putLong(newestRuleMs).toBytes()));
+                new ByteWriter(2 * Long.BYTES)
+                        .putLong(lacking.version())
+                        .putLong(newestRuleMs)
+                        .toBytes()));
         ways.add(copy, judged.pose);
         budget.write(Ways.BYTES_OF_A_ROW);
     }

@@ -1,10 +1,10 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.model.Levels;
-import java.util.function.IntSupplier;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.TrackTable;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  * @param committed the shard's tracks as of its last commit
  * @param level the cluster's
  */
-public record Beat(Supplier<Edition> editions, Supplier<CellMap> cells, Supplier<TrackTable> committed, IntSupplier level) {
+public record Beat(
+        Supplier<Edition> editions, Supplier<CellMap> cells, Supplier<TrackTable> committed, IntSupplier level) {
     public static final Beat WITHOUT_RULES = new Beat(() -> Edition.BLANK, () -> new CellMap(0, 1), TrackTable::new);
 
     /** Outside a cluster. */

@@ -1,12 +1,12 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import harborwatch.model.alert.Cause;
 import java.util.List;
 import java.util.Set;

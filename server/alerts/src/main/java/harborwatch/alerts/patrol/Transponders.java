@@ -1,7 +1,5 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.model.alert.Fleet;
-import java.util.List;
 import harborwatch.alerts.patrol.Holds.Truth;
 import harborwatch.alerts.patrol.Whereabouts.Bearing;
 import harborwatch.alerts.rules.Limit;
@@ -12,6 +10,8 @@ import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.UntrackedReport;
+import harborwatch.model.alert.Fleet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rules about transponders that fall silent, or lie. */

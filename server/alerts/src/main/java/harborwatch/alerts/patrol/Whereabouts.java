@@ -1,12 +1,12 @@
 package harborwatch.alerts.patrol;
 
-import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Globe;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Schedule;
+import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import harborwatch.model.Verdict;
 import harborwatch.model.alert.Cause;
 import java.util.List;

@@ -1,6 +1,5 @@
 package harborwatch.api.alerts;
 
-import java.util.function.UnaryOperator;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,7 +141,8 @@ public record SectorEndpoints(Registry registry, Tokens tokens, InstantSource cl
         if (!seen.isGiven()) {
             return registry.update(HOLDERS, puts, Set.of());
         }
-        var unchanged = new Registry.Expected(HOLDERS, name, registry.table(HOLDERS).get(name));
+        var unchanged =
+                new Registry.Expected(HOLDERS, name, registry.table(HOLDERS).get(name));
         checkHolder(name, caller, seen);
         return registry.update(HOLDERS, puts, Set.of(), List.of(unchanged))
                 // A colleague may have come between the check and the decision.

@@ -1,9 +1,6 @@
 package harborwatch.api.zones;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import harborwatch.services.zones.UnknownKeys;
-import java.util.Set;
-import tools.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import harborwatch.alerts.patrol.DryRun;
@@ -30,12 +27,15 @@ import harborwatch.model.alert.Cause;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.zones.OrderJson;
+import harborwatch.services.zones.UnknownKeys;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Says how many alerts a zone would have raised, by the stored trails. Those are thinner than updates, so it is an estimate. */
 public final class PreviewEndpoint implements Endpoints {
@@ -52,7 +52,12 @@ public final class PreviewEndpoint implements Endpoints {
     /** There is no count for a rule that trails cannot tell. */
     private record Count(String on, @Nullable Integer alerts) {}
 
-    private record Reply(long from, long to, List<Period> gaps, List<Count> rules, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
+    private record Reply(
+            long from,
+            long to,
+            List<Period> gaps,
+            List<Count> rules,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
 
     private record Draft(Zone zone, Set<String> unknownKeys) {
         static Draft of(JsonNode feature) {
@@ -116,7 +121,8 @@ public final class PreviewEndpoint implements Endpoints {
                 past.gaps().stream()
                         .filter(gap -> gap.to() >= past.coveredFrom() && gap.from() <= past.coveredTo())
                         .toList(),
-                counts, draft.unknownKeys);
+                counts,
+                draft.unknownKeys);
     }
 
     private static void add(Chunk trail, Zone zone, LongFunction<TrackRows> stepAt) {

@@ -1,7 +1,6 @@
 package harborwatch.api.zones;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import harborwatch.services.zones.UnknownKeys;
 import com.google.common.collect.Maps;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -21,6 +20,7 @@ import harborwatch.services.zones.Fields;
 import harborwatch.services.zones.OrderListing;
 import harborwatch.services.zones.ShapeJson;
 import harborwatch.services.zones.Shelf;
+import harborwatch.services.zones.UnknownKeys;
 import harborwatch.stream.gateway.AlertDesk;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
@@ -47,7 +47,9 @@ public final class ZoneEndpoints implements Endpoints {
 
     private record Checked(Map<String, String> puts, Set<String> unknownKeys) {}
 
-    private record Saved(int saved, @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
+    private record Saved(
+            int saved,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> unknownKeys) {}
 
     private final Registry registry;
     private final Editions editions;

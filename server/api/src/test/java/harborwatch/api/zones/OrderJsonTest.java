@@ -1,6 +1,5 @@
 package harborwatch.api.zones;
 
-import harborwatch.services.zones.UnknownKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -22,6 +21,7 @@ import harborwatch.services.Json;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.zones.OrderJson;
 import harborwatch.services.zones.Shelf;
+import harborwatch.services.zones.UnknownKeys;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -130,7 +130,8 @@ final class OrderJsonTest {
                  {'id':'a','properties':{'name':'A','rules':[],'Rules':[],'no_new_tracks':true,'owner':null}}]}""");
 
         assertThat(UnknownKeys.in(collection))
-                .containsExactly("geometry.radius", "properties.Rules", "properties.no_new_tracks", "radius_m", "rules");
+                .containsExactly(
+                        "geometry.radius", "properties.Rules", "properties.no_new_tracks", "radius_m", "rules");
         assertThat(UnknownKeys.in(feature("Polygon", SQUARE, "{'rule':[]}"))).containsExactly("properties.rule");
     }
 
@@ -159,8 +160,7 @@ final class OrderJsonTest {
         "\\\"tag:Ab1\\\", tag:Ab1"
     })
     void aTypedIdentityIsStoredAndMatchedInItsOneForm(String typed, String form) {
-        String value =
-                Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null, 1);
+        String value = Shelf.WATCH_LISTS.pack("w", json("{'entries':[{'identity':'%s'}]}".formatted(typed)), null, 1);
 
         assertThat(Shelf.jsonOf(value)).asString(StandardCharsets.UTF_8).contains('"' + form + '"');
         assertThat(((WatchList) Shelf.orderOf("list/w", value)).byIdentity())

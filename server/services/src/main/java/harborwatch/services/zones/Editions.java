@@ -1,14 +1,15 @@
 package harborwatch.services.zones;
 
-import java.time.InstantSource;
-import harborwatch.alerts.rules.ZoneHistory;
-import harborwatch.control.registry.Registry;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import harborwatch.alerts.rules.Crowding;
 import harborwatch.alerts.rules.Order;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.alerts.rules.ZoneHistory;
+import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Table;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
@@ -18,6 +19,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import harborwatch.services.ApiException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +85,11 @@ public final class Editions implements Supplier<Edition> {
     /** The values to store. Zones lose their former shapes rather than be refused for the room that those take. */
     public Map<String, String> fit(Map<String, String> puts) {
         long chars = Table.copyOf(puts).chars();
-        long room = Registry.MAX_CHARS_OF_ORDERS - Table.copyOf(state.get().table(Tables.ORDERS)).chars();
+        long room = Registry.MAX_CHARS_OF_ORDERS
+                - Table.copyOf(state.get().table(Tables.ORDERS)).chars();
         return chars <= Math.min(room, MOST_CHARS_OF_A_PUT)
                 ? puts
-                : Map.copyOf(Maps.transformEntries(puts, Shelf::withoutFormerShapes));
+                : Maps.toMap(puts.keySet(), key -> Shelf.withoutFormerShapes(key, requireNonNull(puts.get(key))));
     }
 
     /** Throws if some stored values would surely put more rules over one place than can judge there. */

@@ -1,12 +1,12 @@
 package harborwatch.services.zones;
 
-import java.util.stream.IntStream;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.TypedIdentity;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The identities in watch lists and exceptions. One that could match no craft is refused, since nobody would notice. */
 final class ListedIdentities {
@@ -21,7 +21,9 @@ final class ListedIdentities {
 
     static String ofEntry(String typed, Fields entry) {
         String identity = inForm(typed, entry, "identity");
-        if (identity.startsWith(IMO) && !hasCheckDigit(identity.substring(IMO.length())) && !QUOTED.matcher(typed).matches()) {
+        if (identity.startsWith(IMO)
+                && !hasCheckDigit(identity.substring(IMO.length()))
+                && !QUOTED.matcher(typed).matches()) {
             throw entry.wrong(
                     "identity",
                     "an IMO number with the right check digit, not %s; if a ship does state that, put it in double quotes"
@@ -62,7 +64,9 @@ final class ListedIdentities {
     }
 
     private static boolean hasCheckDigit(String imo) {
-        int sum = IntStream.range(0, 6).map(at -> (7 - at) * (imo.charAt(at) - '0')).sum();
+        int sum = IntStream.range(0, 6)
+                .map(at -> (7 - at) * (imo.charAt(at) - '0'))
+                .sum();
         return sum % 10 == imo.charAt(6) - '0';
     }
 

@@ -1,11 +1,10 @@
 package harborwatch.services.zones;
 
-import harborwatch.alerts.rules.Order.Zone;
-import harborwatch.alerts.rules.ZoneHistory;
-import java.util.stream.Stream;
 import com.google.common.primitives.Bytes;
 import harborwatch.alerts.rules.Order;
+import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
+import harborwatch.alerts.rules.ZoneHistory;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
@@ -20,6 +19,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
@@ -92,7 +92,8 @@ public enum Shelf {
 
     /** The same in less room, and stamped anew. */
     static String withoutFormerShapes(String key, String value) {
-        if (!(orderOf(key, value) instanceof Zone zone) || zone.history().formerShapes().isEmpty()) {
+        if (!(orderOf(key, value) instanceof Zone zone)
+                || zone.history().formerShapes().isEmpty()) {
             return value;
         }
         byte[] bytes = Base64.getDecoder().decode(unstamped(value));

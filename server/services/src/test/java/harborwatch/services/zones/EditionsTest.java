@@ -1,5 +1,6 @@
 package harborwatch.services.zones;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.rules.Order.Zone;
@@ -92,9 +93,11 @@ final class EditionsTest {
             }
         }
 
-        Zone zone = editions.get().book().zone("z");
+        Zone zone = requireNonNull(editions.get().book().zone("z"));
         assertThat(zone.history().sinceMs()).isEqualTo(Map.of(Cause.ENTER, START_MS + 2));
-        assertThat(zone.history().formerShapes()).extracting(FormerShape::untilMs).containsExactly(START_MS + 3);
+        assertThat(zone.history().formerShapes())
+                .extracting(FormerShape::untilMs)
+                .containsExactly(START_MS + 3);
     }
 
     private static ClusterState stateWith(long version, Map<String, String> orders) {
@@ -114,8 +117,8 @@ final class EditionsTest {
                 "properties":{"radius_m":%d,"rules":[{"on":"enter","except":[%s]}]}}""".formatted(radiusM, except);
     }
 
-    private static Zone zoneOf(String value) {
-        return (Zone) Shelf.orderOf(KEY, value);
+    private static Zone zoneOf(@Nullable String value) {
+        return (Zone) Shelf.orderOf(KEY, requireNonNull(value));
     }
 
     private static long keyOf(String value) {

@@ -1,12 +1,12 @@
 package harborwatch.tracking.rows;
 
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
+import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Distress;
 import harborwatch.tracking.track.Track;
