@@ -1,5 +1,7 @@
 package harborwatch.services.names;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import harborwatch.model.Name;
 import harborwatch.model.Voyage;
 import harborwatch.services.access.Grant;
@@ -204,13 +206,14 @@ final class NameChange {
     }
 
     /**
-     * A tenth of the table, so that the sort is seldom needed: first past names, then what nobody holds, then from the token that holds
-     * most, so that one which floods the table loses its own.
+     * Returns the keys to remove for room. It takes a tenth of the table, so that the sort is seldom needed: first past names, then what
+     * nobody holds, then from the token that holds most, so that one which floods the table loses its own. While an identity has a
+     * name, its past names leave a mark in their place, which this adds to the puts.
      */
-    Set<String> keysToForget() {
+    Set<String> makeRoom() {
         record Row(String key, String identity, String holder, long heldMinute) {}
         List<Row> rows = table.entrySet().stream()
-                .filter(entry -> !unwritten.contains(entry.getKey()))
+                .filter(entry -> !unwritten.contains(entry.getKey()) && markFor(entry.getKey()).filter(entry.getValue()::equals).isEmpty())
                 .map(entry -> {
                     StoredName stored = StoredName.decode(entry.getValue());
                     String holder = stored != null && isHeld(entry.getKey(), stored) ? stored.holder() : "";
@@ -224,14 +227,35 @@ final class NameChange {
         Map<String, Long> held = rows.stream()
                 .filter(row -> !row.holder.isEmpty())
                 .collect(Collectors.groupingBy(Row::holder, Collectors.counting()));
-        return rows.stream()
+        Set<String> removals = rows.stream()
                 .sorted(Comparator.<Row, Boolean>comparing(row -> !row.key.startsWith(NameDirectory.PAST))
                         .thenComparingLong(row -> -held.getOrDefault(row.holder, Long.MAX_VALUE))
                         .thenComparingLong(Row::heldMinute)
                         .thenComparing(Row::identity))
                 .limit(rows.size() / 10)
                 .map(Row::key)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        for (String key : List.copyOf(removals)) {
+            String identity = key.substring(1);
+            String past = NameDirectory.PAST + identity;
+            boolean staysNamed = Stream.of(NameDirectory.NAME + identity, NameDirectory.CALLSIGN + identity)
+                    .anyMatch(part -> puts.containsKey(part) || (table.containsKey(part) && !removals.contains(part)));
+            if (!staysNamed && table.containsKey(past)) {
+                removals.add(past);
+            } else if (key.equals(past)) {
+                markFor(key).ifPresent(mark -> puts.putIfAbsent(key, mark));
+                removals.remove(key);
+            }
+        }
+        return removals;
+    }
+
+    /** What an identity's row of past names becomes when they are forgotten. Empty for any other row, and for a page. */
+    private Optional<String> markFor(String key) {
+        return Optional.of(key)
+                .filter(_ -> key.startsWith(NameDirectory.PAST) && !NamePages.isPage(key))
+                .map(_ -> StoredName.decode(table.get(key)))
+                .map(past -> StoredName.ofPast(past.heardMs(), PastName.forgotten(past.text())).encode());
     }
 
     private boolean isHeld(String key, StoredName stored) {

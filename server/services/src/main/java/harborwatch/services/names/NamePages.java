@@ -28,9 +28,13 @@ final class NamePages {
         return PREFIX + identity + "\t" + StoredName.digits(Math.max(0, time), 13);
     }
 
+    static boolean isPage(String key) {
+        return key.startsWith(PREFIX);
+    }
+
     /** Takes each key of the table that has changed. */
     void onChange(String key, boolean isPresent) {
-        if (isPresent && key.startsWith(PREFIX)) {
+        if (isPresent && isPage(key)) {
             keys.add(key);
         } else {
             keys.remove(key);

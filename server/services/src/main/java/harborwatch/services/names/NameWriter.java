@@ -177,7 +177,7 @@ public final class NameWriter {
             return false;
         }
         if (!change.puts.isEmpty()) {
-            Set<String> forgotten = isFull.getAsBoolean() ? change.keysToForget() : pages.surplus();
+            Set<String> forgotten = isFull.getAsBoolean() ? change.makeRoom() : pages.surplus();
             Stream.concat(change.puts.keySet().stream(), forgotten.stream())
                     .forEach(key -> expected.add(new Expected(NameDirectory.TABLE, key, table.get(key))));
             try {

@@ -1,5 +1,7 @@
 package harborwatch.services.names;
 
+import java.util.Comparator;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +44,15 @@ record PastName(String part, long until, String text) {
             at = forgotten.size();
         }
         return encode(names);
+    }
+
+    /** With no name left but the times until which there were others, so that no later one stands for those. */
+    static String forgotten(String all) {
+        var last = new TreeMap<String, PastName>();
+        decode(all).forEach(name -> last.put(name.part, new PastName(name.part, name.until, "")));
+        return encode(last.values().stream()
+                .sorted(Comparator.comparingLong(PastName::until))
+                .toList());
     }
 
     private static String encode(List<PastName> names) {

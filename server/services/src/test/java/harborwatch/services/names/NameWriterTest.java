@@ -1,5 +1,6 @@
 package harborwatch.services.names;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -226,6 +227,22 @@ class NameWriterTest {
         assertThat(one.directory.findAt(Identity.mmsi(2), start))
                 .extracting(Name::name)
                 .isEqualTo(longName(0));
+    }
+
+    @Test
+    void whenTheTableIsFullAForgottenNameLeavesItsTimeNameless() {
+        long start = nowMs;
+        rename(1, 2);
+        // Each takes over 50 bytes, so a full table forgets some.
+        Name[] crowd = IntStream.range(2, 2 + NameDirectory.MAX_BYTES / 50)
+                .mapToObj(ship -> named(ship, longName(ship)))
+                .toArray(Name[]::new);
+        int known = 0;
+        while (one.directory.findAt(Identity.mmsi(1), start).name() instanceof String then && then.equals(longName(0))) {
+            one.put(SOUTH, Arrays.copyOfRange(crowd, known, known += 1_000)).join();
+        }
+        assertThat(one.directory.findAt(Identity.mmsi(1), start)).extracting(Name::name).isNull();
+        assertThat(one.directory.findAt(Identity.mmsi(1), nowMs)).extracting(Name::name).isEqualTo(longName(1));
     }
 
     private void rename(int ship, int times) {
