@@ -1,9 +1,11 @@
 # After an archive is moved whole to another URL, reads of old alerts name a gap though nothing is missing
 
-- State: open
+- State: fixed
 - Kind: reads
 - Found by: an independent test of the fixes
 - Test: `OldAlertsTest.anArchiveThatIsMovedWholeLeavesNoGap`
 
-The alerts are all read. But an archive has no identity, so [only its URL](replaced-archive-hides-lost-alerts.md) tells it from a replacement. No fix has been tried.
-Left to try: the registry notes one alert that only the archive has, and a node looks for that under a new URL.
+[Only its URL](replaced-archive-hides-lost-alerts.md) told an archive from a replacement. The registry's row has the period of the alerts that only the archive has, and each end of that is the time of one of them.
+An archive that has those two is taken for the same one.
+
+A random id in the archive was not chosen. An old copy would have it too, and would hide a true gap (`anOldCopyOfAnArchiveDoesNotPassForIt`). And the rows of earlier releases have no id.

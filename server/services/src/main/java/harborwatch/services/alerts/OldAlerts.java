@@ -1,5 +1,6 @@
 package harborwatch.services.alerts;
 
+import java.util.function.ToLongFunction;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import harborwatch.control.registry.Registry;
@@ -79,6 +80,9 @@ public final class OldAlerts {
     /** Those that no disk had when they were last read. */
     private final Set<Bundle> missing = ConcurrentHashMap.newKeySet();
 
+    /** The rows of other URLs whose alerts this node's archive has, since it is that one moved. */
+    private final Set<Map.Entry<String, String>> moved = ConcurrentHashMap.newKeySet();
+
     private CompletableFuture<Void> clearing = CompletableFuture.allOf();
 
     public OldAlerts(Registry registry, Optional<Archiver> archiver, Overflow overflow) {
@@ -98,8 +102,15 @@ public final class OldAlerts {
 
     /** Decides on what this node's workers have asked about since the last time. */
     public synchronized CompletableFuture<Void> review(long nowMs) {
-        if (clearing.isDone() && !offered.isEmpty()) {
-            clearing = CompletableFuture.runAsync(() -> clear(nowMs), Thread::startVirtualThread)
+        if (clearing.isDone()) {
+            clearing = CompletableFuture.runAsync(
+                            () -> {
+                                recogniseMoves(new Period(0, Long.MAX_VALUE));
+                                if (!offered.isEmpty()) {
+                                    clear(nowMs);
+                                }
+                            },
+                            Thread::startVirtualThread)
                     .exceptionally(failure -> {
                         LOG.warn("closed-alerts-kept reason=\"{}\"", failure.getMessage());
                         return null;
@@ -114,7 +125,9 @@ public final class OldAlerts {
      */
     public CompletableFuture<Found> openIn(Period span, Predicate<Alert> isWanted, int limit, AlertSource shards) {
         Predicate<Alert> matches = alert -> alert.wasOpenIn(span.from(), span.to()) && isWanted.test(alert);
-        return shards.read(matches)
+        return CompletableFuture.runAsync(() -> recogniseMoves(span), Thread::startVirtualThread)
+                .completeOnTimeout(null, PATIENCE_S, TimeUnit.SECONDS)
+                .thenCompose(_ -> shards.read(matches))
                 .thenCompose(own -> withOverflow(own, span, matches, limit))
                 .thenCompose(kept -> {
                     CompletableFuture<Found> whole = archived(span, matches, limit)
@@ -187,11 +200,45 @@ public final class OldAlerts {
     }
 
     private boolean areArchivedIn(Period span) {
-        return archiver.stream().flatMap(it -> periodOf(fateIn(it))).anyMatch(span::overlaps);
+        return registry.table(TABLE).keySet().stream()
+                .filter(this::isInOwnArchive)
+                .flatMap(this::periodOf)
+                .anyMatch(span::overlaps);
+    }
+
+    private boolean isInOwnArchive(String fate) {
+        return archiver.filter(it -> fate.equals(fateIn(it))).isPresent()
+                || moved.contains(Map.entry(fate, registry.table(TABLE).getOrDefault(fate, "")));
+    }
+
+    /**
+     * The ends of a row's period are those of two alerts that were dropped. An archive that has both is the same one, and no old copy
+     * of it, which an id could not show. It blocks.
+     */
+    private void recogniseMoves(Period span) {
+        archiver.ifPresent(archive -> registry.table(TABLE).forEach((fate, row) -> {
+            Period whole = Json.MAPPER.readValue(row, Period.class);
+            if (fate.startsWith(ARCHIVED)
+                    && whole.overlaps(span)
+                    && !isInOwnArchive(fate)
+                    && has(archive, whole.to(), Period::to)
+                    && (whole.from() < archive.alertsExpiredBefore() || has(archive, whole.from(), Period::from))) {
+                moved.add(Map.entry(fate, row));
+            }
+        }));
+    }
+
+    private static boolean has(Archiver archive, long time, ToLongFunction<Period> end) {
+        try {
+            return !archive.closedAlerts(new Period(time, time), alert -> end.applyAsLong(AlertLayout.spanOf(alert)) == time, 1)
+                    .isEmpty();
+        } catch (ArchiveException _) {
+            return false;
+        }
     }
 
     private Period lostPartOf(Period whole, String fate) {
-        return archiver.filter(it -> fate.equals(fateIn(it)))
+        return archiver.filter(_ -> isInOwnArchive(fate))
                 .map(it -> whole.intersection(Period.before(it.alertsExpiredBefore())))
                 .orElse(whole);
     }

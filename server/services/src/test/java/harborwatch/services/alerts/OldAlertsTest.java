@@ -10,7 +10,6 @@ import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.fakes.FakeShards;
 import harborwatch.services.fakes.FolderArchive;
 import harborwatch.services.overflow.Outages;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +66,6 @@ class OldAlertsTest {
     }
 
     @Test
-    @KnownBug("moved-archive-names-false-gap")
     void anArchiveThatIsMovedWholeLeavesNoGap() throws IOException {
         archive.commit(1, List.of(closed));
         mayDrop();
@@ -77,6 +75,20 @@ class OldAlertsTest {
         old = new OldAlerts(registry, Optional.of(moved.archiver()), FakeDisks.ofOneNode(registry));
 
         assertThat(read().gaps()).isEmpty();
+    }
+
+    @Test
+    void anOldCopyOfAnArchiveDoesNotPassForIt() {
+        var copy = new FolderArchive(archive.folder().resolveSibling("copy")).commit(0, List.of());
+        Alert earlier = FakeShards.closedAt(2, NOW - 50);
+        copy.commit(1, List.of(earlier));
+        archive.commit(1, List.of(earlier, closed));
+        old.mayDrop(earlier);
+        assertThat(mayDrop()).isTrue();
+
+        old = new OldAlerts(registry, Optional.of(copy.archiver()), FakeDisks.ofOneNode(registry));
+
+        assertThat(read().gaps()).containsExactly(new Period(earlier.raisedMs(), NOW));
     }
 
     @Test
