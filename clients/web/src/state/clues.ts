@@ -20,11 +20,13 @@ const orNone = <T>(list?: T[]) => (list?.length ? list : NONE);
 const taken = poll<{ bearings: Bearing[] }>(() => page.value === 'live' && '/v1/bearings', 2000);
 export const bearings = computed(() => orNone(taken.value.reply?.bearings));
 
-const known = poll<{ positions: LastKnown[] }>(
+const known = poll<{ positions: LastKnown[]; dropped_until?: number }>(
   () => page.value === 'live' && camera.value !== undefined && `/v1/last-known?bbox=${bboxOf(camera.value).join()}`,
   15_000,
 );
 export const lastKnown = computed(() => orNone(known.value.reply?.positions));
+/** The cluster had no room for some of the positions up to this time. */
+export const lastKnownDroppedUntil = computed(() => known.value.reply?.dropped_until);
 
 /** Where the craft on each sensor's newest bearing are. */
 export const onBearings = signal<LonLat[]>(NONE);

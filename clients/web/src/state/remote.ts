@@ -31,7 +31,7 @@ export const namesakes = poll<{ tracks: TrackUpdate[] }>(() => {
   const { identity, status, unconfirmed } = record.value.reply ?? {};
   return identity !== undefined && status !== 'live' && !unconfirmed && `/v1/search?q=${encodeURIComponent(identity)}`;
 }, 4000);
-export const matches = poll<{ tracks: TrackUpdate[] }>(() => {
+export const matches = poll<{ tracks: TrackUpdate[]; more?: boolean }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');
   return text !== '' && `/v1/search?${new URLSearchParams({ q: text, limit: '12' }).toString()}`;
 }, 3000);

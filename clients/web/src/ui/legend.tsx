@@ -1,12 +1,18 @@
 import { computed } from '@preact/signals';
-import { countOf, countText, positionText } from '../geo/units';
+import { countOf, countText, dateText, positionText } from '../geo/units';
 import { AIR_VECTOR_SHARE } from '../picture/scene';
+import { lastKnownDroppedUntil } from '../state/clues';
 import { camera, pointer, scene } from '../state/store';
 import { SymbolIcon } from './symbol';
 
 const counts = computed(() => {
   const { shown = 0, hiddenByFilter = 0 } = scene.value ?? {};
   return `${countOf(shown, 'track')}${hiddenByFilter > 0 ? `, ${countText(hiddenByFilter)} more filtered out` : ''}`;
+});
+
+const dropped = computed(() => {
+  const untilMs = lastKnownDroppedUntil.value;
+  return untilMs && <span class="problem">Some last known positions up to {dateText(untilMs)} are not shown.</span>;
 });
 
 const vectors = computed(() => {
@@ -31,6 +37,7 @@ export function Legend() {
   return (
     <footer class="legend">
       <strong class="count">{counts}</strong>
+      {dropped.value}
       {KEY.map(([meaning, icon]) => (
         <span>
           {icon} {meaning}

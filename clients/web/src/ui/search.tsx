@@ -77,6 +77,7 @@ export function Search() {
               {stateText(track) && <em class="gone">{stateText(track)}</em>}
             </li>
           ))}
+          {reply?.more && <li class="quiet">There are more. Type more of the name or number.</li>}
           {tracks.length === 0 && <li class="quiet">{problem ?? 'No track matches.'}</li>}
         </ul>
       )}

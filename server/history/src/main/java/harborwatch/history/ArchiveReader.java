@@ -8,6 +8,7 @@ import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.ObjectStore;
 import harborwatch.history.archive.Series;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.CopiedObservations;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
@@ -47,7 +48,7 @@ public final class ArchiveReader {
     }
 
     public ObservationPage observations(ObservationQuery query) {
-        return ObservationSearch.find(query, past());
+        return ObservationSearch.find(query, past(), CopiedObservations.NONE);
     }
 
     public Playback playback(Bbox box, List<String> identities, long from, long to, long stepMs) {

@@ -12,6 +12,7 @@ import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.Series;
 import harborwatch.history.archive.Settled;
 import harborwatch.history.archive.ShardArchiver;
+import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.alert.Alert;
 import java.util.Collection;
@@ -139,6 +140,18 @@ public final class Archiver {
         return manifests.stream()
                 .mapToLong(manifest -> manifest.of(Series.ALERTS).expiredBefore())
                 .reduce(0, Math::max);
+    }
+
+    boolean hasLooked() {
+        return !manifests.isEmpty();
+    }
+
+    /** As this node last saw the archive, whether it has observations or trails of a shard from well before a time. */
+    boolean hasBefore(int shard, long time) {
+        return manifests.stream()
+                .filter(manifest -> manifest.shard() == shard)
+                .flatMap(manifest -> Stream.of(manifest.of(Series.OBSERVATIONS), manifest.of(Series.TRAILS)))
+                .anyMatch(catalog -> catalog.earliest() < time - Minute.LENGTH_MS - Gaps.LATEST_MS);
     }
 
     /** How many shards, from the first on, have a manifest. */

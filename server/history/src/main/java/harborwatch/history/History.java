@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.CopiedObservations;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
@@ -29,7 +30,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,9 @@ public final class History implements AutoCloseable {
     private final Map<Integer, ShardHistory> hosted = new ConcurrentHashMap<>();
     private final Budget budget;
     private final Optional<Archiver> archiver;
+
+    private volatile IntToLongFunction ranAt = _ -> Long.MAX_VALUE;
+    private volatile CopiedObservations kept = CopiedObservations.NONE;
 
     private final Semaphore scans = new Semaphore(SCANS_AT_ONCE);
     private final Semaphore archiveSearches = new Semaphore(SCANS_AT_ONCE);
@@ -106,7 +112,8 @@ public final class History implements AutoCloseable {
 
     /** {@code background} runs, in order, what would hold up the replica's thread. */
     public ShardHistory open(int shard, KeyValueStore store, Executor background) {
-        var history = new ShardHistory(shard, store, this::cutsFor, background);
+        var history = new ShardHistory(
+                shard, store, this::cutsFor, (own, beganAt) -> withWipe(shard, own, beganAt), background);
         hosted.put(shard, history);
         return history;
     }
@@ -125,11 +132,38 @@ public final class History implements AutoCloseable {
                 .orElse(true);
     }
 
+    /**
+     * Call it before any read.
+     *
+     * @param ranAt by shard, one of the {@link #workersTimes} that the cluster has noted, or {@link Long#MAX_VALUE}
+     */
+    public void consult(IntToLongFunction ranAt, CopiedObservations kept) {
+        this.ranAt = ranAt;
+        this.kept = kept;
+    }
+
+    /** For each shard that this node leads, a time at which its log has run. */
+    public Map<Integer, Long> workersTimes() {
+        return hosted.values().stream()
+                .filter(history -> history.isWorker() && history.beganAt() != Long.MAX_VALUE)
+                .collect(Collectors.toMap(history -> history.shard, ShardHistory::logTime));
+    }
+
     /** As {@link Gaps#outages}, of this node's replicas. */
     public List<Period> outages() {
+        boolean mayBeArchived = archiver.filter(it -> !it.hasLooked()).isPresent();
         return hosted.values().stream()
-                .flatMap(history -> history.outages().stream())
+                .map(ShardHistory::gaps)
+                .flatMap(gaps -> (mayBeArchived ? gaps.withoutWipe() : gaps).outages().stream())
                 .toList();
+    }
+
+    /** A log that began after its shard had run has lost all before that. An archive that has some of it names the rest itself. */
+    private Gaps withWipe(int shard, Gaps own, long beganAt) {
+        if (archiver.filter(it -> it.hasBefore(shard, beganAt)).isPresent()) {
+            return own.withoutWipe();
+        }
+        return ranAt.applyAsLong(shard) < beganAt ? own.and(Gaps.wipeUntil(beganAt)) : own;
     }
 
     /** What the observations and final minutes of this node's replicas take, before the store's compression. */
@@ -172,7 +206,7 @@ public final class History implements AutoCloseable {
 
     /** A track's observations include those of the tracks merged into it. */
     public CompletableFuture<ObservationPage> observations(ObservationQuery query) {
-        return search(shards -> ObservationSearch.find(query, shards));
+        return search(shards -> ObservationSearch.find(query, shards, kept));
     }
 
     /** Empty if the track was never live, or is past retention. The span is its last hour unless given. */

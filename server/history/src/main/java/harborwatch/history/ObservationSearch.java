@@ -1,5 +1,7 @@
 package harborwatch.history;
 
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.CopiedObservations;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Squares;
@@ -18,7 +20,7 @@ final class ObservationSearch {
 
     private ObservationSearch() {}
 
-    static ObservationPage find(ObservationQuery asked, Past shards) {
+    static ObservationPage find(ObservationQuery asked, Past shards, CopiedObservations kept) {
         boolean isSmall = Squares.of(asked.box())
                 .filter(squares -> squares.size() <= SQUARES_OF_A_CELL)
                 .isPresent();
@@ -30,7 +32,13 @@ final class ObservationSearch {
         for (int round = 0; round < ROUNDS_FOR_TRACKS && page.lacksTracks(); round++) {
             shards.renewed().ask(query).forEach(page::takeTracksFrom);
         }
-        return page;
+        if (query.tracks().size() > MAX_TRACKS) {
+            // Further tracks may have been merged into it.
+            page = page.lacking(new Period(
+                    Math.max(page.oldest(), asked.after().time()),
+                    page.through().time()));
+        }
+        return kept.addTo(page, asked.with(query.tracks(), asked.limit()));
     }
 
     private static LongSet withMerged(Past shards, LongSet survivors, long from) {
@@ -40,7 +48,7 @@ final class ObservationSearch {
         for (long[] ids = survivors.toLongArray(); ids.length > 0; ) {
             ids = shards.ask(new Question.Tracks(ids, since, since, Integer.MAX_VALUE)).stream()
                     .flatMapToLong(answer -> answer.merged().longStream())
-                    .filter(id -> all.size() < MAX_TRACKS && all.add(id))
+                    .filter(id -> all.size() <= MAX_TRACKS && all.add(id))
                     .toArray();
         }
         return all;

@@ -37,23 +37,38 @@ public final class ShardHistory implements CommitListener {
     /** Writing a minute is spread over this much log time. */
     private static final long WRITING_MS = 10_000;
 
+    private static final long NO_LOSS = Long.MAX_VALUE;
+
+    /** What is known elsewhere of the logs that a shard had before this one. */
+    interface EarlierLogs {
+        EarlierLogs NONE = (own, _) -> own;
+
+        /** Given the gaps that the log itself knows of, and when it began. */
+        Gaps amend(Gaps own, long beganAt);
+    }
+
     final Object lock = new Object();
     final StoredMinutes stored;
     final ObservationStore observations;
 
     final int shard;
     private final Function<Timeline, Budget.Cuts> budget;
+    private final EarlierLogs earlierLogs;
     private final Executor background;
     private volatile Recording recording;
     private volatile Origin origin = Origin.NONE;
     private Timeline timeline = new Timeline(0);
     private volatile long lastMinuteLeft;
     private volatile long newestSequence;
+    private volatile long newestLogTime;
     private long lastMinute;
     private @Nullable MinuteWriter writer;
     private long writingFrom;
     private boolean isLoaded;
-    private boolean followsUnsafeRecovery;
+    private long lostAfter = NO_LOSS;
+    /** The earliest log time that this log has had. */
+    private volatile long beganAt = Long.MAX_VALUE;
+
     private volatile boolean isWorker;
     private volatile @Nullable Inventory inventory;
     private volatile Settled settled = Settled.NOTHING;
@@ -66,11 +81,18 @@ public final class ShardHistory implements CommitListener {
                 timeline -> new Budget.Cuts(
                         new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE),
                         Optional.empty()),
+                EarlierLogs.NONE,
                 Runnable::run);
         recording.lead(_ -> {});
     }
 
-    ShardHistory(int shard, KeyValueStore store, Function<Timeline, Budget.Cuts> budget, Executor background) {
+    ShardHistory(
+            int shard,
+            KeyValueStore store,
+            Function<Timeline, Budget.Cuts> budget,
+            EarlierLogs earlierLogs,
+            Executor background) {
+        this.earlierLogs = earlierLogs;
         this.background = background;
         this.budget = budget;
         observations = new ObservationStore(store);
@@ -85,17 +107,21 @@ public final class ShardHistory implements CommitListener {
     }
 
     @Override
-    public void onUnsafeRecovery() {
-        followsUnsafeRecovery = true;
+    public void onLoss(long afterLogTime) {
+        lostAfter = Math.min(lostAfter, afterLogTime);
     }
 
     @Override
     public void onCommit(Commit commit) {
-        if (followsUnsafeRecovery && timeline.logTime() > 0) {
-            var unknown = new Period(timeline.logTime() + 1, commit.logTime() - 1);
+        if (lostAfter != NO_LOSS) {
+            var unknown = new Period(lostAfter + 1, commit.logTime() - 1);
             origin = new Origin(origin.gaps().and(Gaps.outage(unknown)), origin.asOf());
+            lostAfter = NO_LOSS;
         }
-        followsUnsafeRecovery = false;
+        newestLogTime = commit.logTime();
+        if (commit.logTime() < beganAt) {
+            beganAt = commit.logTime();
+        }
         if (!isLoaded) {
             stored.load();
             isLoaded = true;
@@ -229,11 +255,17 @@ public final class ShardHistory implements CommitListener {
 
     /** What is missing here without having expired. */
     Gaps gaps() {
-        return origin.gaps().and(Gaps.inObservations(observations.unkept()));
+        Gaps own = origin.gaps().and(Gaps.inObservations(observations.unkept()));
+        return beganAt == Long.MAX_VALUE ? own : earlierLogs.amend(own, beganAt);
     }
 
-    List<Period> outages() {
-        return origin.gaps().outages();
+    long logTime() {
+        return newestLogTime;
+    }
+
+    /** {@link Long#MAX_VALUE} until it has a commit. */
+    long beganAt() {
+        return beganAt;
     }
 
     Origin origin() {
@@ -368,6 +400,8 @@ public final class ShardHistory implements CommitListener {
             OpenMinutes restored = OpenMinutes.read(shard, in);
             Holdings held = Holdings.read(in);
             timeline = Timeline.read(in, restored.logTime());
+            newestLogTime = timeline.logTime();
+            beganAt = timeline.logTime() == 0 ? Long.MAX_VALUE : timeline.lowestSince(0);
             Origin noted = Origin.read(in);
             origin = noted.withStalls(timeline.trueStalls(noted.gaps().stalls()));
             endStallAt(timeline.logTime());

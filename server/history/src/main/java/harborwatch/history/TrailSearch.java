@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class TrailSearch {
     }
 
     private Trail trail(Chunk newest, long from, long to, long countedTo) {
+        boolean hasMore = false;
         var points = new TreeMap<Long, Point>();
         var sensors = new ArrayList<Contribution>();
         LongSet asked = new LongLinkedOpenHashSet();
@@ -64,15 +66,17 @@ final class TrailSearch {
                     .flatMapToLong(answer -> answer.merged().longStream())
                     .filter(other -> !asked.contains(other))
                     .distinct()
-                    .limit(MAX_MERGED + 1 - asked.size())
                     .toArray();
+            int room = MAX_MERGED + 1 - asked.size();
+            hasMore |= ids.length > room;
+            ids = Arrays.copyOf(ids, Math.min(ids.length, room));
         }
         asked.remove(id);
         List<Point> spaced =
                 newest.with(List.copyOf(points.values()), List.of()).firmUntil(firmUntil).spaced().points().stream()
                         .filter(point -> point.time() >= from)
                         .toList();
-        return new Trail(newest.with(spaced, Contribution.total(sensors.stream())), List.copyOf(asked));
+        return new Trail(newest.with(spaced, Contribution.total(sensors.stream())), List.copyOf(asked), from, hasMore);
     }
 
     private static void fillGaps(NavigableMap<Long, Point> trail, List<Point> more) {

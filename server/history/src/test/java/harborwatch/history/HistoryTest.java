@@ -374,6 +374,22 @@ class HistoryTest {
     }
 
     @Test
+    void aTrailSaysWhatItLeavesOut() {
+        run(1, now -> IntStream.rangeClosed(1, 102).forEach(id -> sail(0, id, now)));
+        IntConsumer merge = id -> node.shards.get(0).updates.setMergedInto(update(0, id, Status.MERGED, 1, 23, 0), 1);
+        run(1, _ -> IntStream.rangeClosed(2, 101).forEach(merge));
+        assertThat(trail(1).orElseThrow().hasMore()).isFalse();
+        run(1, _ -> merge.accept(102));
+        assertThat(trail(1).orElseThrow().hasMore()).isTrue();
+        assertThat(node.history
+                        .trail(1, OptionalLong.of(0), OptionalLong.empty())
+                        .join()
+                        .orElseThrow()
+                        .from())
+                .isEqualTo(START - Duration.ofDays(1).toMillis());
+    }
+
+    @Test
     void aRestoredTrackKeepsItsNewestVersionWhicheverClustersClockStepsBack() {
         run(600, now -> IntStream.range(0, 12).forEach(id -> sail(0, id, now)));
         second = 100;

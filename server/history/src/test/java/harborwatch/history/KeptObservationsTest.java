@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.CopiedObservations;
 import harborwatch.history.observations.Cursor;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -77,6 +79,29 @@ final class KeptObservationsTest {
                     .as("new, but absent")
                     .isEmpty();
             assertThat(node.history.bytes()).isLessThan(TIGHT.maxBytes() * 5 / 4);
+        }
+    }
+
+    @Test
+    void aShardThatIsWipedNamesAGapThoughNoOtherRemembersIt() {
+        report(100);
+        Map<Integer, Long> noted = node.history.workersTimes();
+        node.history.consult(shard -> noted.getOrDefault(shard, Long.MAX_VALUE), CopiedObservations.NONE);
+        wrongByMs = -3_600_000;
+        report(5);
+        wrongByMs = 0;
+        report(100);
+        node.shards.forEach(shard -> shard.restartFrom(shard.machine.checkpoint()));
+        assertThat(node.history.outages()).isEmpty();
+
+        long lastLost = now;
+        node.shards.set(0, node.new Shard(0));
+        report(100);
+        for (int restarts = 0; restarts < 2; restarts++) {
+            assertThat(Period.union(readAll().gaps().stream()))
+                    .singleElement()
+                    .matches(gap -> gap.encloses(new Period(START, lastLost - 1_000)) && gap.to() < lastLost + 2_000);
+            node.shards.forEach(shard -> shard.restartFrom(shard.machine.checkpoint()));
         }
     }
 

@@ -18,7 +18,9 @@ import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.services.alerts.OldAlerts;
 import harborwatch.services.holds.ArchiveKeeper;
+import harborwatch.services.holds.CasualtyRecords;
 import harborwatch.services.names.NameDirectory;
+import harborwatch.services.overflow.Outages;
 import harborwatch.services.overflow.Overflow;
 import harborwatch.services.zones.Editions;
 import harborwatch.storage.disk.DiskRoom;
@@ -113,6 +115,7 @@ record DataPath(
                 peers,
                 new Overflow.Members(members, gossip::isUp),
                 Math.max(LEAST_OVERFLOW_BYTES, retention.maxBytes() / 10));
+        history.consult(new Outages(registry)::ranAt, new CasualtyRecords(registry, overflow));
         return new DataPath(
                 directory,
                 network,

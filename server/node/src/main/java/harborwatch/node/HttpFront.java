@@ -60,6 +60,7 @@ import harborwatch.services.alerts.OldAlerts;
 import harborwatch.services.audit.AuditStore;
 import harborwatch.services.holds.ArchiveAlarm;
 import harborwatch.services.holds.ArchiveKeeper;
+import harborwatch.services.holds.CasualtyRecords;
 import harborwatch.services.holds.Holds;
 import harborwatch.services.incidents.Closures;
 import harborwatch.services.overflow.Outages;
@@ -176,6 +177,7 @@ final class HttpFront implements AutoCloseable {
                 data.alerts(),
                 new ArchiveAlarm(cluster.self(), cluster::isUp, cluster.controller(), desk),
                 cluster.controller(),
+                new CasualtyRecords(cluster.controller(), overflow),
                 () -> cluster.upgrade().level(),
                 clock);
         directory = data.directory();
@@ -309,7 +311,7 @@ final class HttpFront implements AutoCloseable {
             var _ = overflow.tend();
         });
         var outages = new Outages(cluster.controller());
-        vertx.setPeriodic(Outages.REVIEW_EVERY_MS, _ -> outages.note(history.outages()));
+        vertx.setPeriodic(Outages.REVIEW_EVERY_MS, _ -> outages.review(history));
         var closures = new Closures(cluster.controller());
         vertx.setPeriodic(
                 Closures.REVIEW_EVERY_MS,

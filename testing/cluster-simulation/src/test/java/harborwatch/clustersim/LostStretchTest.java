@@ -3,7 +3,6 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
-import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class LostStretchTest {
@@ -21,7 +20,6 @@ final class LostStretchTest {
     }
 
     @Test
-    @KnownBug("loss-without-vouch-names-no-gap")
     void soIsWhatWipingEveryCopyHas() {
         assertThat(RewoundShard.outagesAfter(SEED_WITH_EMPTY_DISKS, Hardship.NONE))
                 .isNotEmpty();

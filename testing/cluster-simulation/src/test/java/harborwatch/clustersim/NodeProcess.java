@@ -138,8 +138,8 @@ final class NodeProcess implements Directory, LocalShards {
                     }
 
                     @Override
-                    public void onUnsafeRecovery() {
-                        itsHistory.onUnsafeRecovery();
+                    public void onLoss(long afterLogTime) {
+                        itsHistory.onLoss(afterLogTime);
                     }
                 });
     }

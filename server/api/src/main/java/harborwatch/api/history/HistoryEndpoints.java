@@ -113,7 +113,7 @@ public final class HistoryEndpoints implements Endpoints {
             throw new ApiException(400, "give either identity or name");
         }
         if (name != null) {
-            identities.addAll(names.identities(new SearchText(name), Match.WHOLE, MAX_IDENTITIES));
+            identities.addAll(names.identities(new SearchText(name), Match.WHOLE, MAX_IDENTITIES + 1));
             if (identities.isEmpty()) {
                 throw new ApiException(404, "no object is known by that name or callsign");
             }

@@ -19,6 +19,8 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -66,10 +68,16 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     private final Supplier<List<Integer>> nodeIds;
     private final BooleanSupplier areAllowed;
     private final InstantSource clock;
+    private final AtomicLong droppedUntil = new AtomicLong();
     private final Map<String, List<Bearing>> bySensor = CacheBuilder.newBuilder()
             .concurrencyLevel(1) // Each segment would evict at its own share of the limit.
             .maximumSize(MOST_SENSORS)
-            .<String, List<Bearing>>build()
+            .<String, List<Bearing>>removalListener(gone -> {
+                if (gone.wasEvicted()) {
+                    noteDropped(Objects.requireNonNull(gone.getValue()).getFirst());
+                }
+            })
+            .build()
             .asMap();
 
     public RecentBearings(
@@ -83,7 +91,12 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     @Override
     public void addTo(Routes routes) {
         peers.listen(CHANNEL, (_, message) -> keep(ObservationCodec.read(new ByteReader(message))));
-        routes.get("/v1/bearings", Access.READ, request -> Replies.json(request, Map.of("bearings", recent())));
+        routes.get(
+                "/v1/bearings",
+                Access.READ,
+                request -> Replies.json(
+                        request,
+                        hasMore() ? Map.of("bearings", recent(), "more", true) : Map.of("bearings", recent())));
     }
 
     @Override
@@ -106,9 +119,23 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
                 .collect(Collectors.groupingBy(Bearing::sensor))
                 .forEach((sensor, more) -> bySensor.compute(
                         sensor,
-                        (_, known) -> Stream.concat(known == null ? Stream.of() : known.stream(), more.stream())
-                                .distinct()
-                                .collect(Comparators.least(MOST_OF_A_SENSOR, NEWEST_FIRST))));
+                        (_, known) ->
+                                newestOf(Stream.concat(known == null ? Stream.of() : known.stream(), more.stream()))));
+    }
+
+    private List<Bearing> newestOf(Stream<Bearing> some) {
+        List<Bearing> newest = some.distinct().collect(Comparators.least(MOST_OF_A_SENSOR + 1, NEWEST_FIRST));
+        newest.stream().skip(MOST_OF_A_SENSOR).forEach(this::noteDropped);
+        return newest.stream().limit(MOST_OF_A_SENSOR).toList();
+    }
+
+    private void noteDropped(Bearing bearing) {
+        droppedUntil.accumulateAndGet(bearing.time, Math::max);
+    }
+
+    /** Whether some of the last two minutes had no room. */
+    public boolean hasMore() {
+        return droppedUntil.get() >= clock.millis() - KEPT_MS;
     }
 
     public List<Bearing> recent() {

@@ -85,6 +85,8 @@ public final class SearchEndpoint implements Endpoints {
             throw new ApiException(400, "q must be part of a name, a callsign, an identity or a track id");
         }
         int limit = (int) Params.number(request, "limit", 1, MAX_MATCHES, DEFAULT_MATCHES);
+        // One more shows that the list is cut.
+        int sought = limit + 1;
         var text = new SearchText(query);
         Runnable release = searches.acquire(request);
         request.addEndHandler(_ -> release.run());
@@ -94,18 +96,18 @@ public final class SearchEndpoint implements Endpoints {
                     request,
                     picture.tracksWithUnconfirmed(caller.area(), true),
                     THREADS,
-                    tracks -> json(text, limit, tracks.search(text, limit), Optional.empty()),
+                    tracks -> json(text, limit, tracks.search(text, sought), Optional.empty()),
                     found -> Replies.bytes(request, "application/json", found));
             return;
         }
         var named = CompletableFuture.supplyAsync(() -> named(text), THREADS.of(request));
         request.addEndHandler(_ -> named.cancel(false));
-        var past = named.thenCompose(matches -> past(new History.Search(query, matches, limit)));
+        var past = named.thenCompose(matches -> past(new History.Search(query, matches, sought)));
         TrackReplies.workOn(
                 request,
-                picture.matching(query, limit),
+                picture.matching(query, sought),
                 THREADS,
-                tracks -> tracks.search(text, limit),
+                tracks -> tracks.search(text, sought),
                 now -> Replies.when(
                         request,
                         past,
@@ -162,7 +164,9 @@ public final class SearchEndpoint implements Endpoints {
         long searchedFrom =
                 Math.min(now.logTime(), past.map(History.Matches::searchedFrom).orElse(0L));
         String reach = searchedFrom > 0 ? ",\"searched_from\":" + searchedFrom : "";
-        var out = new JsonBytes().put(literal("{" + TrackReplies.about(now) + missing + reach + ",\"tracks\":["));
+        String more = hits.size() > limit ? ",\"more\":true" : "";
+        var out =
+                new JsonBytes().put(literal("{" + TrackReplies.about(now) + missing + reach + more + ",\"tracks\":["));
         for (int i = 0; i < Math.min(limit, hits.size()); i++) {
             hits.get(i).openObject().accept(i == 0 ? out : out.put(','));
             out.put('}');

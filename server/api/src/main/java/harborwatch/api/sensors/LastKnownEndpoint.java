@@ -17,11 +17,14 @@ import harborwatch.services.sensors.LastKnown;
 import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/last-known}: the late positions in a box, but for craft that have a fresher track in or near it. */
 public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names names) implements Endpoints {
     private static final double NEAR_DEG = 0.5;
+
+    private record Found(Map<String, LastKnown.Position> positions, OptionalLong droppedUntil) {}
 
     private record Shown(
             String identity,
@@ -36,21 +39,23 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
     public void addTo(Routes routes) {
         routes.getRegistered("/v1/last-known", Access.READ_IN_AREA, request -> {
             Bbox box = Params.bbox(request);
-            Replies.after(request, Replies.IN_TURN, () -> lastKnown.in(box), known -> {
-                if (known.isEmpty()) {
-                    reply(request, known);
-                } else {
-                    Replies.when(
-                            request,
-                            tracks.tracks(
-                                            box.widenedBy(NEAR_DEG)
-                                                    .within(Routes.caller(request)
-                                                            .area()),
-                                            true)
-                                    .thenAcceptAsync(live -> dropTracked(known, live.rows()), HeavyReads.POOL),
-                            _ -> reply(request, known));
-                }
-            });
+            Replies.after(
+                    request, Replies.IN_TURN, () -> new Found(lastKnown.in(box), lastKnown.droppedUntil()), known -> {
+                        if (known.positions.isEmpty()) {
+                            reply(request, known);
+                        } else {
+                            Replies.when(
+                                    request,
+                                    tracks.tracks(
+                                                    box.widenedBy(NEAR_DEG)
+                                                            .within(Routes.caller(request)
+                                                                    .area()),
+                                                    true)
+                                            .thenAcceptAsync(
+                                                    live -> dropTracked(known.positions, live.rows()), HeavyReads.POOL),
+                                    _ -> reply(request, known));
+                        }
+                    });
         });
     }
 
@@ -64,9 +69,9 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
         }
     }
 
-    private void reply(RoutingContext request, Map<String, LastKnown.Position> known) {
+    private void reply(RoutingContext request, Found known) {
         var shown = new ArrayList<Shown>();
-        known.forEach((identity, at) -> {
+        known.positions.forEach((identity, at) -> {
             Name name = names.find(Identity.keyOf(identity));
             shown.add(new Shown(
                     identity,
@@ -77,6 +82,10 @@ public record LastKnownEndpoint(LastKnown lastKnown, TrackSource tracks, Names n
                     at.speedMps(),
                     at.courseDeg()));
         });
-        Replies.json(request, Map.of("positions", shown));
+        Replies.json(
+                request,
+                known.droppedUntil.isEmpty()
+                        ? Map.of("positions", shown)
+                        : Map.of("positions", shown, "more", true, "dropped_until", known.droppedUntil.getAsLong()));
     }
 }

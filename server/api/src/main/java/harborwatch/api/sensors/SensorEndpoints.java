@@ -49,7 +49,11 @@ public final class SensorEndpoints implements Endpoints {
     private record Judged(
             @JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
 
-    private record Reply(long time, List<Integer> missingNodes, List<Judged> sensors) {}
+    private record Reply(
+            long time,
+            List<Integer> missingNodes,
+            List<Judged> sensors,
+            @Nullable Boolean more) {}
 
     private final SensorLedger ledger;
     private final Peers peers;
@@ -58,7 +62,8 @@ public final class SensorEndpoints implements Endpoints {
     private final SensorAlarm alarm;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
-    private CompletableFuture<Reply> latest = CompletableFuture.completedFuture(new Reply(0, List.of(), List.of()));
+    private CompletableFuture<Reply> latest =
+            CompletableFuture.completedFuture(new Reply(0, List.of(), List.of(), null));
     private volatile List<Judged> watched = List.of();
 
     /** {@code localEstimates} are those of the workers on this node. Neither supplier may block. */
@@ -193,18 +198,22 @@ public final class SensorEndpoints implements Endpoints {
             out.putString(estimate.sensor()).putFloat(estimate.weight()).putFloat(estimate.clockOffsetMs());
             out.putFloat(estimate.rangeBiasM()).putFloat(estimate.bearingBiasDeg());
         }
-        return out.view();
+        return out.putByte(ledger.lacksSome() ? 1 : 0).view();
     }
 
     private Reply combine(Map<Integer, CompletableFuture<Optional<ByteBuffer>>> reports) {
         var tallies = new TreeMap<String, SensorTally>();
         var estimates = new HashMap<String, List<SensorEstimate>>();
         var missing = new ArrayList<Integer>();
-        reports.forEach((node, report) -> {
-            report.join()
-                    .filter(bytes -> isReadable(bytes))
-                    .ifPresentOrElse(bytes -> read(bytes, tallies, estimates), () -> missing.add(node));
-        });
+        boolean hasMore = false;
+        for (var report : reports.entrySet()) {
+            Optional<ByteBuffer> bytes = report.getValue().join().filter(SensorEndpoints::isReadable);
+            if (bytes.isPresent()) {
+                hasMore |= read(bytes.get(), tallies, estimates);
+            } else {
+                missing.add(report.getKey());
+            }
+        }
         long now = ledger.now();
         Map<String, SensorHabits> known = memory.habits(now);
         Set<String> muted = registry.table(MUTED).keySet();
@@ -221,7 +230,7 @@ public final class SensorEndpoints implements Endpoints {
             List<String> faults = habits == null || muted.contains(sensor) ? List.of() : habits.faults(health);
             sensors.add(new Judged(health, habits == null ? null : habits.silenceMs(), faults, muted.contains(sensor)));
         });
-        return new Reply(now, missing, sensors);
+        return new Reply(now, missing, sensors, hasMore ? true : null);
     }
 
     /** One that is not must spoil none of the others. */
@@ -234,7 +243,8 @@ public final class SensorEndpoints implements Endpoints {
         }
     }
 
-    private static void read(
+    /** True if the node has had no room for some sensors. One of 0.13.0 does not say. */
+    private static boolean read(
             ByteBuffer report, Map<String, SensorTally> tallies, Map<String, List<SensorEstimate>> estimates) {
         var in = new ByteReader(report).expectVersion("a node's report on sensors", VERSION);
         for (int left = in.getCount(); left > 0; left--) {
@@ -247,5 +257,6 @@ public final class SensorEndpoints implements Endpoints {
                     .computeIfAbsent(estimate.sensor(), sensor -> new ArrayList<>())
                     .add(estimate);
         }
+        return in.remaining() > 0 && in.getByte() != 0;
     }
 }

@@ -118,6 +118,8 @@ paths:
                     properties:
                       trail: {$ref: '#/components/schemas/Points'}
                       identities: {$ref: '#/components/schemas/Identities'}
+                      trail_from: {type: integer, format: int64, description: The start of the span that the trail covers.}
+                      more: {type: boolean, description: "Over 100 tracks were merged into it, and the rest are left out."}
                       merged_from: {type: array, items: {type: string}}
                       sensors:
                         type: array
@@ -246,6 +248,7 @@ paths:
                 properties:
                   time: {type: integer, format: int64}
                   missing_nodes: {type: array, items: {type: integer}}
+                  more: {type: boolean, description: A node has had no room for all sensors. Those with the fewest reports are left out.}
                   sensors: {type: array, items: {$ref: '#/components/schemas/Sensor'}}
         default: {$ref: '#/components/responses/Error'}
     post:

@@ -184,6 +184,7 @@ paths:
                 properties:
                   log_time: {type: integer, format: int64}
                   missing_shards: {type: array, items: {type: integer}}
+                  more: {type: boolean, description: More than `limit` match.}
                   missing_history: {type: boolean, description: Tracks that have ended could not be searched.}
                   searched_from:
                     description: Tracks that ended before this time were found only by a whole id or identity, or by the ten best names.

@@ -8,7 +8,11 @@ paths:
           description: The newest first.
           content:
             application/json:
-              schema: {type: object, properties: {bearings: {type: array, items: {$ref: '#/components/schemas/Observation'}}}}
+              schema:
+                type: object
+                properties:
+                  more: {type: boolean, description: "Some are left out: a sensor had over 16, or over 500 sensors had any."}
+                  bearings: {type: array, items: {$ref: '#/components/schemas/Observation'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/late-positions:
     post:
@@ -37,6 +41,11 @@ paths:
               schema:
                 type: object
                 properties:
+                  more: {type: boolean, description: "The cluster keeps 20,000 and has no room for more, so some may be left out."}
+                  dropped_until:
+                    description: With `more`. Only positions up to this time are left out, and `/v1/observations` has them.
+                    type: integer
+                    format: int64
                   positions:
                     type: array
                     items:

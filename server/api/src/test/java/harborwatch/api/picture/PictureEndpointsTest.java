@@ -255,6 +255,17 @@ class PictureEndpointsTest {
     }
 
     @Test
+    void searchSaysWhenItsListIsCut() throws IOException {
+        start(3);
+        past = _ -> CompletableFuture.completedFuture(
+                List.of(pastTrack(0xabc, Status.ENDED), pastTrack(0xdef, Status.ENDED)));
+
+        assertThat(json("/v1/search?q=299000001&limit=1").path("more").asBoolean())
+                .isTrue();
+        assertThat(json("/v1/search?q=299000001&limit=2").has("more")).isFalse();
+    }
+
+    @Test
     void searchListsAMergedTrackOnlyIfNoOtherHasItsIdentity() throws IOException {
         start(3);
         Chunk merged = pastTrack(0xabc, Status.MERGED);

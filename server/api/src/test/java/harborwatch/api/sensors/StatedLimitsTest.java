@@ -3,6 +3,7 @@ package harborwatch.api.sensors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.ingest.RecentBearings;
+import harborwatch.model.Bbox;
 import harborwatch.model.Observations;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
@@ -26,12 +27,29 @@ final class StatedLimitsTest {
     }
 
     @Test
+    void aFullTableSaysUpToWhenItLacksPositions() {
+        var known = new LastKnown(new FakeNode(), InstantSource.system());
+        known.note(rows(19_999, nowMs - 1_000)).join();
+        assertThat(known.droppedUntil()).isEmpty();
+
+        // The last to come are the oldest, and must not take the room of newer ones.
+        known.note(rows(20_300, nowMs - 2_000)).join();
+        assertThat(known.droppedUntil()).hasValue(nowMs - 2_000);
+        assertThat(known.in(Bbox.WORLD).values())
+                .filteredOn(position -> position.time() > nowMs - 2_000)
+                .hasSize(19_999);
+    }
+
+    @Test
     void theBearingsOfFiveHundredSensorsAreAllKept() {
         var bearings = new RecentBearings(new SensorWatchTest(), List::of, () -> true, InstantSource.system());
 
         bearings.onSaved(rows(500, nowMs));
 
         assertThat(bearings.recent()).hasSize(500);
+        assertThat(bearings.hasMore()).isFalse();
+        bearings.onSaved(rows(501, nowMs));
+        assertThat(bearings.hasMore()).isTrue();
     }
 
     private static Observations rows(int count, long timeMs) {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * The periods of which a backup, or a cluster that was restored from it, may lack something.
  *
- * @param outages each from a backup to its restore, or from the end of old disks to the vouch for them. Manifests of 0.7.0 have none.
+ * @param outages each from a backup to its restore, or from the end of what a log has kept to its next commit. Manifests of 0.7.0 have none.
  * @param stalls the newest periods in which a shard committed nothing, so that its part of the picture stood still. They lose
  *     nothing that was saved. Manifests before 0.10.0 have none.
  */
@@ -24,6 +24,7 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
     public static final long SHORTEST_STALL_MS = 5_000;
 
     private static final int MAX_STALLS = 500;
+    private static final long WIPED_FROM = 1;
 
     public Gaps {
         observations = Period.union(observations.stream());
@@ -47,6 +48,19 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
 
     public static Gaps outage(Period period) {
         return new Gaps(List.of(), List.of(), List.of(period), List.of());
+    }
+
+    /** The outage of a log that was begun anew, since all copies of the one before were lost. */
+    public static Gaps wipeUntil(long time) {
+        return outage(new Period(WIPED_FROM, time - 1));
+    }
+
+    public Gaps withoutWipe() {
+        return new Gaps(
+                observations,
+                trails,
+                outages.stream().filter(outage -> outage.from() != WIPED_FROM).toList(),
+                stalls);
     }
 
     public Gaps and(Gaps more) {
@@ -96,7 +110,8 @@ public record Gaps(List<Period> observations, List<Period> trails, List<Period> 
     private Missing missing(long keptFrom, List<Period> holes) {
         List<Period> others = both(List.of(Period.before(keptFrom)), holes);
         long end = Period.after(others);
-        List<Period> all = both(others, outages);
+        // Nor does one shard's wipe move it past what the others have.
+        List<Period> all = both(others, withoutWipe().outages);
         // A report that was saved after the backup can be dated before it. The first period stays apart from the rest.
         List<Period> unkept = all.stream().filter(gap -> gap.from() == 0).toList();
         List<Period> later = Period.union(Stream.concat(

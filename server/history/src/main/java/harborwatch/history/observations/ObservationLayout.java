@@ -125,6 +125,13 @@ public final class ObservationLayout implements Layout {
         }
     }
 
+    /** One block, with no index. */
+    static byte[] encode(TrackedObservations some) {
+        ByteWriter[] lanes = Lanes.empty();
+        SegmentPart.read(new SegmentEncoder().encode(some, 0)).appendTo(lanes);
+        return blockOf(lane -> lanes[lane].view()).toBytes();
+    }
+
     private static ByteBuffer contentOf(Segment segment, ObservationStore.View view) {
         return blockOf(lane ->
                         Objects.requireNonNull(view.lane(segment, lane), "the replica has dropped a segment meanwhile"))

@@ -55,6 +55,11 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
         return new ObservationPage(all, through, completeFrom, holes, earliest).first(limit);
     }
 
+    /** Each once. */
+    public static TrackedObservations inOrder(TrackedObservations some) {
+        return new ObservationPage(some, Cursor.before(Long.MAX_VALUE), 0, Gaps.NONE, 0).first(some.size() + 1).found;
+    }
+
     /** Reads page after page, and returns the {@link #gaps} of all. */
     public static List<Period> forEach(
             ObservationQuery query,
@@ -74,6 +79,11 @@ public record ObservationPage(TrackedObservations found, Cursor through, long co
     public ObservationPage beside(Catalog archived) {
         var missing = new Gaps(archived.missingBeside(completeFrom), List.of());
         return new ObservationPage(found, through, 0, holes.and(missing), Math.min(earliest, archived.earliest()));
+    }
+
+    /** With one more gap. */
+    public ObservationPage lacking(Period some) {
+        return new ObservationPage(found, through, completeFrom, holes.and(Gaps.outage(some)), earliest);
     }
 
     ObservationPage through(Cursor end) {

@@ -140,8 +140,8 @@ public final class NodeMachines implements Hosting.Machines {
         }
 
         @Override
-        public void onUnsafeRecovery() {
-            inOrder.forEach(CommitListener::onUnsafeRecovery);
+        public void onLoss(long afterLogTime) {
+            inOrder.forEach(listener -> listener.onLoss(afterLogTime));
         }
 
         @Override

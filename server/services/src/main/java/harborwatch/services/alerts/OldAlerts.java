@@ -1,6 +1,5 @@
 package harborwatch.services.alerts;
 
-import java.util.function.ToLongFunction;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import harborwatch.control.registry.Registry;
@@ -31,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -230,7 +230,8 @@ public final class OldAlerts {
 
     private static boolean has(Archiver archive, long time, ToLongFunction<Period> end) {
         try {
-            return !archive.closedAlerts(new Period(time, time), alert -> end.applyAsLong(AlertLayout.spanOf(alert)) == time, 1)
+            return !archive.closedAlerts(
+                            new Period(time, time), alert -> end.applyAsLong(AlertLayout.spanOf(alert)) == time, 1)
                     .isEmpty();
         } catch (ArchiveException _) {
             return false;

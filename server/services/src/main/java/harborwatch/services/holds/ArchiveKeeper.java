@@ -4,6 +4,7 @@ import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
 import harborwatch.history.History;
 import harborwatch.history.archive.Extent;
+import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Cause;
 import harborwatch.picture.alerts.AlertSource;
@@ -34,6 +35,8 @@ public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
     private final Registry registry;
     private final Holds holds;
     private final DistressHolds distress;
+    private final CasualtyRecords casualties;
+    private final IntSupplier level;
     private final InstantSource clock;
     private final Thread thread = Thread.ofPlatform().name("archive").daemon().unstarted(this::run);
     private CompletableFuture<Void> following = CompletableFuture.allOf();
@@ -44,12 +47,15 @@ public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
             AlertSource alerts,
             ArchiveAlarm alarm,
             Registry registry,
+            CasualtyRecords casualties,
             IntSupplier level,
             InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
         this.alarm = alarm;
         this.clock = clock;
+        this.casualties = casualties;
+        this.level = level;
         this.registry = registry;
         holds = new Holds(registry);
         distress = new DistressHolds(registry, level, new Casualties(history));
@@ -71,13 +77,11 @@ public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
         report.ifPresent(own ->
                 noteShardsBegun(own.url(), history.archiver().orElseThrow().shardsBegun()));
         // The speaker's own file may lack the archive that the others have.
-        if (isSpeaker
-                && following.isDone()
-                && (report.isPresent() || !registry.table(SHARDS_BEGUN).isEmpty())) {
+        boolean hasHolds = report.isPresent() || !registry.table(SHARDS_BEGUN).isEmpty();
+        if (isSpeaker && following.isDone()) {
             following = alerts.read(alert -> alert.on() == Cause.DISTRESS)
                     .thenAcceptAsync(
-                            found -> distress.follow(
-                                    found.alerts(), found.missingShards().isEmpty(), clock.millis()),
+                            found -> keep(found.alerts(), found.missingShards().isEmpty(), hasHolds),
                             Thread.ofPlatform().name("holds").daemon()::start)
                     .exceptionally(failure -> {
                         LOG.warn("holds-delayed reason=\"{}\"", failure.getMessage());
@@ -102,6 +106,20 @@ public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+    }
+
+    private void keep(List<Alert> calls, boolean areAll, boolean hasHolds) {
+        long nowMs = clock.millis();
+        if (hasHolds) {
+            distress.follow(calls, areAll, nowMs);
+        }
+        if (history.archiver().isEmpty() && level.getAsInt() >= Levels.FOURTH) {
+            var source = new CasualtyRecords.Source(
+                    query -> history.observations(query).join(),
+                    search -> history.tracksOf(search).join().tracks());
+            casualties.copy(
+                    calls, areAll, source, nowMs, nowMs - history.reach(nowMs).observationsFrom());
+        }
     }
 
     private void noteShardsBegun(String url, int begun) {

@@ -129,7 +129,7 @@ final class DistressHolds {
     }
 
     /** A craft whose distress is over is not followed on its voyage. */
-    private static long endOf(Alert alert) {
+    static long endOf(Alert alert) {
         if (alert.closed() != null) {
             return alert.closed().timeMs();
         }

@@ -62,6 +62,10 @@ public final class HistoryJson {
         out.put(literal(",\"merged_from\":")).put(Json.MAPPER.writeValueAsBytes(mergedFrom));
         out.put(literal(",\"sensors\":"))
                 .put(Json.MAPPER.writeValueAsBytes(trail.track().sensors()));
+        out.put(literal(",\"trail_from\":")).putNumber(trail.from());
+        if (trail.hasMore()) {
+            out.put(literal(",\"more\":true"));
+        }
         writeIdentities(out, trail.track().points());
         writePoints(out.put(literal(",\"trail\":")), trail.track().points());
         return out.put('}').take();

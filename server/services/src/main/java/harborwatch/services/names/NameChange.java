@@ -1,7 +1,5 @@
 package harborwatch.services.names;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import harborwatch.model.Name;
 import harborwatch.model.Voyage;
 import harborwatch.services.access.Grant;
@@ -13,8 +11,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,7 +213,10 @@ final class NameChange {
     Set<String> makeRoom() {
         record Row(String key, String identity, String holder, long heldMinute) {}
         List<Row> rows = table.entrySet().stream()
-                .filter(entry -> !unwritten.contains(entry.getKey()) && markFor(entry.getKey()).filter(entry.getValue()::equals).isEmpty())
+                .filter(entry -> !unwritten.contains(entry.getKey())
+                        && markFor(entry.getKey())
+                                .filter(entry.getValue()::equals)
+                                .isEmpty())
                 .map(entry -> {
                     StoredName stored = StoredName.decode(entry.getValue());
                     String holder = stored != null && isHeld(entry.getKey(), stored) ? stored.holder() : "";
@@ -255,7 +258,8 @@ final class NameChange {
         return Optional.of(key)
                 .filter(_ -> key.startsWith(NameDirectory.PAST) && !NamePages.isPage(key))
                 .map(_ -> StoredName.decode(table.get(key)))
-                .map(past -> StoredName.ofPast(past.heardMs(), PastName.forgotten(past.text())).encode());
+                .map(past -> StoredName.ofPast(past.heardMs(), PastName.forgotten(past.text()))
+                        .encode());
     }
 
     private boolean isHeld(String key, StoredName stored) {

@@ -1,10 +1,10 @@
 package harborwatch.services.names;
 
-import java.util.Comparator;
-import java.util.TreeMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**

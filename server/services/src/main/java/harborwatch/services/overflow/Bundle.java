@@ -21,12 +21,14 @@ public record Bundle(Kind kind, String payer, Period span, int bytes, String has
     /** The payer of what is nobody's in particular. */
     public static final String ALL = "all";
 
-    private static final Pattern NAME =
-            Pattern.compile(PREFIX + "(deeds|alerts)-(\\w{1,16})-(\\d{1,18})-(\\d{1,18})-(\\d{1,9})-(\\p{XDigit}{16})");
+    private static final Pattern NAME = Pattern.compile(
+            PREFIX + "(deeds|alerts|casualties)-(\\w{1,16})-(\\d{1,18})-(\\d{1,18})-(\\d{1,9})-(\\p{XDigit}{16})");
 
     public enum Kind {
         DEEDS,
-        ALERTS
+        ALERTS,
+        /** Only from level 4 on. */
+        CASUALTIES
     }
 
     static Bundle of(Kind kind, String payer, Period span, byte[] content) {
@@ -36,7 +38,7 @@ public record Bundle(Kind kind, String payer, Period span, int bytes, String has
     public static Bundle named(String name) {
         Matcher parts = NAME.matcher(name);
         if (!parts.matches()) {
-            throw new FormatException("that is no name of old deeds or alerts");
+            throw new FormatException("that is no name of a file in the overflow");
         }
         return new Bundle(
                 Kind.valueOf(parts.group(1).toUpperCase(Locale.ROOT)),

@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The audit events and closed alerts that neither memory nor an archive holds. They are in {@link Bundle}s that never change, and every node's
+ * The audit events, closed alerts and casualties' observations that neither memory nor an archive holds. They are in {@link Bundle}s that never change, and every node's
  * disk has them all. The registry lists one once a majority has it, so a reader always knows what it lacks. Thread-safe.
  */
 public final class Overflow {

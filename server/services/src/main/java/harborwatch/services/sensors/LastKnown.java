@@ -2,7 +2,6 @@ package harborwatch.services.sensors;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Bbox;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +79,16 @@ public record LastKnown(Registry registry, InstantSource clock) {
         return found;
     }
 
+    /** If there has been no room for all of the last day's, the time up to which some are lacking. */
+    public OptionalLong droppedUntil() {
+        Map<String, String> table = registry.table(TABLE);
+        return table.size() < MOST
+                ? OptionalLong.empty()
+                : table.values().stream().mapToLong(row -> Position.decode(row).time).min().stream()
+                        .filter(time -> time >= clock.millis() - KEPT_MS)
+                        .findAny();
+    }
+
     /** The rows have identities, and may be in any order. */
     public CompletableFuture<Void> note(Observations rows) {
         var newest = new HashMap<String, Position>();
@@ -114,9 +124,12 @@ public record LastKnown(Registry registry, InstantSource clock) {
                 expected.add(new Registry.Expected(TABLE, entry.getKey(), before));
             }
         }
-        int excess = Sets.union(table.keySet(), puts.keySet()).size() - MOST;
-        Set<String> removals =
-                excess <= 0 ? Set.of() : oldestIn(Maps.filterKeys(table, key -> !puts.containsKey(key)), excess);
+        var after = new HashMap<>(
+                Sets.union(table.keySet(), puts.keySet()).size() > MOST ? table : Map.<String, String>of());
+        after.putAll(puts);
+        // A new one that is older than all goes too, so that the oldest row says how far back the table is whole.
+        Set<String> removals = after.size() > MOST ? oldestIn(after, after.size() - MOST) : Set.of();
+        puts.keySet().removeAll(removals);
         return puts.isEmpty() ? CompletableFuture.allOf() : registry.update(TABLE, puts, removals, expected);
     }
 

@@ -27,6 +27,7 @@ public final class SensorLedger {
     private final InstantSource clock;
     private final Map<String, SensorTally> tallies = new ConcurrentHashMap<>();
     private volatile long sweptAt;
+    private volatile long lacksSomeUntil;
     private volatile Set<String> muted = Set.of();
 
     public SensorLedger(int limit, InstantSource clock) {
@@ -71,6 +72,11 @@ public final class SensorLedger {
         }
     }
 
+    /** Whether it has had no room for some sensors of the last hour. */
+    public boolean lacksSome() {
+        return clock.millis() < lacksSomeUntil;
+    }
+
     public boolean isMuted(String sensor) {
         return muted.contains(sensor);
     }
@@ -103,6 +109,7 @@ public final class SensorLedger {
     /** Forgets a quarter at once, so that the sorting is rare. */
     private synchronized void makeRoom() {
         if (tallies.size() >= limit) {
+            lacksSomeUntil = clock.millis() + FORGET_AFTER_MS;
             tallies.entrySet().stream()
                     .map(entry -> Map.entry(entry.getKey(), entry.getValue().notRefused()))
                     .sorted(Map.Entry.comparingByValue())

@@ -1,6 +1,5 @@
 package harborwatch.services.names;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -238,11 +238,16 @@ class NameWriterTest {
                 .mapToObj(ship -> named(ship, longName(ship)))
                 .toArray(Name[]::new);
         int known = 0;
-        while (one.directory.findAt(Identity.mmsi(1), start).name() instanceof String then && then.equals(longName(0))) {
+        while (named(1, longName(0)).equals(one.directory.findAt(Identity.mmsi(1), start))) {
             one.put(SOUTH, Arrays.copyOfRange(crowd, known, known += 1_000)).join();
         }
-        assertThat(one.directory.findAt(Identity.mmsi(1), start)).extracting(Name::name).isNull();
-        assertThat(one.directory.findAt(Identity.mmsi(1), nowMs)).extracting(Name::name).isEqualTo(longName(1));
+        assertThat(known).isPositive();
+        assertThat(one.directory.findAt(Identity.mmsi(1), start))
+                .extracting(Name::name)
+                .isNull();
+        assertThat(one.directory.findAt(Identity.mmsi(1), nowMs))
+                .extracting(Name::name)
+                .isEqualTo(longName(1));
     }
 
     private void rename(int ship, int times) {

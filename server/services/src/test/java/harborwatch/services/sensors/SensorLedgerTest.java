@@ -18,6 +18,7 @@ class SensorLedgerTest {
     void aFloodOfNamesStaysWithinTheLimitAndHidesNoSensorThatWorks() {
         hear("radar-before");
         hear("radar-before");
+        assertThat(ledger.lacksSome()).isFalse();
         for (int i = 0; i < 1_000; i++) {
             hear("saved-" + i);
             hear("late-" + i);
@@ -25,6 +26,7 @@ class SensorLedgerTest {
             ledger.onRefused("invalid-" + i, 1, Verdict.INVALID, "no time");
         }
         hear("radar-after");
+        assertThat(ledger.lacksSome()).isTrue();
 
         var out = new ByteWriter();
         ledger.write(out);

@@ -7,8 +7,13 @@ import harborwatch.stream.commit.LogPosition;
 public interface CommitListener {
     void onCommit(Commit commit);
 
-    /** The next commit is the first since an operator vouched for the log, so some may have been lost before it. */
-    default void onUnsafeRecovery() {}
+    /**
+     * Commits between a log time and the next commit may have been lost: an operator has vouched for the log, or another shard
+     * remembers one of them.
+     *
+     * @param afterLogTime 0 if the whole log was
+     */
+    default void onLoss(long afterLogTime) {}
 
     /** The replica has jumped to a checkpoint. The next commit follows {@code position}. */
     default void onRestore(LogPosition position) {}

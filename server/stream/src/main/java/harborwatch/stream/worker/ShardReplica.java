@@ -63,9 +63,13 @@ public final class ShardReplica implements LogMachine {
             return;
         }
         if (state.position.sequence() > 0 && ReplicatedLog.hasUnsafeRecoveryBetween(state.epoch, commit.epoch())) {
-            listener.onUnsafeRecovery();
+            listener.onLoss(state.logTime);
         }
+        boolean wasProven = state.doubt != null && state.doubt.isProven();
         state.apply(commit);
+        if (state.doubt != null && state.doubt.isProven() && !wasProven) {
+            listener.onLoss(state.doubt.logTime());
+        }
         context.directory().level().raiseTo(state.level);
         listener.onCommit(commit);
         if (worker != null) {

@@ -1,0 +1,174 @@
+package harborwatch.services.holds;
+
+import com.google.common.collect.Sets;
+import harborwatch.control.registry.Registry;
+import harborwatch.history.Chunk;
+import harborwatch.history.History;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.CopiedObservations;
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
+import harborwatch.model.Identity;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Alert;
+import harborwatch.services.Json;
+import harborwatch.services.overflow.Bundle;
+import harborwatch.services.overflow.Overflow;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * With no archive, copies each casualty's own observations to the {@link Overflow} before they expire, from an hour before its call
+ * until an hour after its distress is over. Its surroundings would not fit: at full load they take gigabytes for one call.
+ */
+public record CasualtyRecords(Registry registry, Overflow overflow) implements CopiedObservations {
+    private static final String TABLE = "casualties";
+    private static final long HOUR_MS = 3_600_000;
+    /** Each copying makes a file on every node, and a row in the registry. */
+    private static final long LONGEST_WAIT_MS = 600_000;
+
+    private static final int MOST_BUNDLES = 10_000;
+    private static final int ALERTS_AT_ONCE = 100;
+    private static final int ROWS_OF_A_BLOCK = 5_000;
+
+    /** Reads of history. Both block. */
+    record Source(
+            Function<ObservationQuery, ObservationPage> observations, Function<History.Search, List<Chunk>> tracks) {}
+
+    /** By alert, how far its observations have been copied, and of which track. */
+    record Progress(long track, long until) {}
+
+    @Override
+    public Stream<Copy> touching(Period span) {
+        return overflow.touching(Bundle.Kind.CASUALTIES, span).stream()
+                .map(bundle -> new Copy(bundle.span(), () -> {
+                    var blocks = new ArrayList<ByteBuffer>();
+                    // The read names this time as a gap in any case.
+                    var _ = overflow.read(bundle, block -> blocks.add(ByteBuffer.wrap(block)));
+                    return blocks;
+                }));
+    }
+
+    /**
+     * Blocks, and is for one thread at a time. What fails is made up for by the next call.
+     *
+     * @param areAll unless a shard's alerts are missing
+     * @param reachMs for how long the replicas keep observations
+     */
+    void copy(List<Alert> distress, boolean areAll, Source source, long nowMs, long reachMs) {
+        // A later report may yet arrive, so what follows this is copied again next time.
+        long finalMs = nowMs - Gaps.LATEST_MS;
+        long dueBefore = finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4);
+        List<Alert> behind = distress.stream()
+                .filter(alert -> (alert.track() != 0 || alert.identity() != null)
+                        && copiedUntil(alert) < Math.min(finalMs, endOf(alert)))
+                .sorted(Comparator.comparingLong(this::copiedUntil))
+                .limit(ALERTS_AT_ONCE)
+                .toList();
+        var progress = new HashMap<String, String>();
+        // All go along with one that is due, so that they share its file.
+        if (!behind.isEmpty() && copiedUntil(behind.getFirst()) <= dueBefore) {
+            var found = new TrackedObservations();
+            for (Alert alert : behind) {
+                var span = new Period(copiedUntil(alert) + 1, Math.min(nowMs, endOf(alert)));
+                queriesFor(alert, span, source)
+                        .forEach(query -> ObservationPage.forEach(
+                                query, source.observations, page -> found.addAll(page, 0, page.size())));
+                progress.put(
+                        keyOf(alert),
+                        Json.MAPPER.writeValueAsString(new Progress(alert.track(), Math.min(finalMs, span.to()))));
+            }
+            save(found);
+        }
+        Set<String> gone = !areAll
+                ? Set.of()
+                : Sets.difference(
+                                registry.table(TABLE).keySet(),
+                                distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
+                        .immutableCopy();
+        if (!progress.isEmpty() || !gone.isEmpty()) {
+            registry.update(TABLE, progress, gone).join();
+        }
+    }
+
+    /** A track has the radar's plots too, and an identity the late positions and the calls, which are on no track. */
+    private Stream<ObservationQuery> queriesFor(Alert alert, Period span, Source source) {
+        var tracks = new LongOpenHashSet(Casualties.tracksOf(alert, span, source.tracks));
+        progressOf(alert).forEach(before -> tracks.add(before.track));
+        tracks.remove(0);
+        String identity = alert.identity();
+        return Stream.concat(
+                tracks.isEmpty() ? Stream.empty() : Stream.of(query(span, tracks, Identity.NONE)),
+                Stream.ofNullable(identity).map(named -> query(span, LongSet.of(), Identity.keyOf(named))));
+    }
+
+    private static ObservationQuery query(Period span, LongSet tracks, long identity) {
+        return new ObservationQuery(
+                Cursor.before(span.from()),
+                Cursor.before(span.to() + 1),
+                tracks,
+                identity,
+                "",
+                Bbox.WORLD,
+                ObservationQuery.MAX_LINES);
+    }
+
+    private void save(TrackedObservations found) {
+        TrackedObservations all = ObservationPage.inOrder(found);
+        List<TrackedObservations> blocks = IntStream.iterate(
+                        0, from -> from < all.size(), from -> from + ROWS_OF_A_BLOCK)
+                .mapToObj(from -> all.pick(IntStream.range(from, Math.min(all.size(), from + ROWS_OF_A_BLOCK))
+                        .toArray()))
+                .toList();
+        overflow.add(
+                Bundle.Kind.CASUALTIES,
+                Bundle.ALL,
+                blocks,
+                block -> new Period(block.rows().time[0], block.rows().time[block.size() - 1]),
+                CopiedObservations::encode);
+        List<Bundle> kept = overflow.touching(Bundle.Kind.CASUALTIES, new Period(0, Long.MAX_VALUE));
+        List<Bundle> surplus = Stream.concat(
+                        kept.stream().limit(Math.max(0, kept.size() - MOST_BUNDLES)),
+                        overflow.surplus(Bundle.Kind.CASUALTIES, Bundle.ALL).stream())
+                .distinct()
+                .toList();
+        if (!surplus.isEmpty()) {
+            overflow.remove(surplus);
+        }
+    }
+
+    /** A new track may bring a past of its own, so it is read from the start. */
+    private long copiedUntil(Alert alert) {
+        return progressOf(alert)
+                .filter(progress -> progress.track == alert.track())
+                .mapToLong(Progress::until)
+                .findAny()
+                .orElse(DistressHolds.startOf(alert) - 1);
+    }
+
+    private Stream<Progress> progressOf(Alert alert) {
+        return Stream.ofNullable(registry.table(TABLE).get(keyOf(alert)))
+                .map(row -> Json.MAPPER.readValue(row, Progress.class));
+    }
+
+    private static long endOf(Alert alert) {
+        return Math.min(DistressHolds.endOf(alert), Long.MAX_VALUE - HOUR_MS) + HOUR_MS;
+    }
+
+    private static String keyOf(Alert alert) {
+        return Long.toHexString(alert.id());
+    }
+}

@@ -1,0 +1,103 @@
+package harborwatch.services.holds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
+import harborwatch.model.Identity;
+import harborwatch.model.TrackedObservations;
+import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Priority;
+import harborwatch.services.fakes.FakeDisks;
+import harborwatch.services.fakes.FakeNode;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CasualtyRecordsTest {
+    private static final long MINUTE = 60_000;
+    private static final long START = 30_000_000 * MINUTE;
+    private static final long REACH = 70 * MINUTE;
+    private static final String CASUALTY = "mmsi:240000123";
+
+    private final FakeNode registry = new FakeNode();
+    private final FakeDisks disks = new FakeDisks(registry, 3, 1 << 20);
+    private final TrackedObservations saved = new TrackedObservations();
+    private long now = START;
+
+    @Test
+    void aCasualtysObservationsOutlastTheirRetentionAndTheNodeThatCopiedThem() {
+        long raised = START + 100 * MINUTE;
+        var call = new AlertDraft(10, Cause.DISTRESS, Priority.EMERGENCY, raised, new Alert.Origin(0, 1, raised));
+        call.identity = CASUALTY;
+        for (int minute = 0; minute < 400; minute++, now += MINUTE) {
+            call.track = minute < 125 ? 7 : 8;
+            report("radar", minute, call.track, false);
+            report("ais", minute, call.track, true);
+            report("radar", 1_000 + minute, 9, false);
+            call.closed = minute < 150 ? null : new Alert.Mark("north-desk", START + 150 * MINUTE);
+            if (now >= raised) {
+                on(1 + minute / 120 % 2)
+                        .copy(
+                                List.of(call.toAlert()),
+                                true,
+                                new CasualtyRecords.Source(this::inReplicas, _ -> List.of()),
+                                now,
+                                REACH);
+            }
+        }
+        disks.down.add(1);
+
+        List<Long> held = LongStream.rangeClosed(40, 210).boxed().toList();
+        assertThat(expired(LongSet.of(), Identity.keyOf(CASUALTY))).isEqualTo(held);
+        assertThat(expired(LongSet.of(7, 8), Identity.NONE))
+                .isEqualTo(
+                        held.stream().flatMap(seq -> List.of(seq, seq).stream()).toList());
+        assertThat(expired(LongSet.of(9), Identity.NONE)).isEmpty();
+        assertThat(disks.on(2).all()).hasSizeLessThan(20);
+    }
+
+    private CasualtyRecords on(int node) {
+        return new CasualtyRecords(registry, disks.on(node));
+    }
+
+    private void report(String sensor, long seq, long track, boolean isNamed) {
+        int row = saved.rows().add(sensor, seq, now, Degrees.toE7(39), Degrees.toE7(23));
+        if (isNamed) {
+            saved.rows().setIdentity(row, CASUALTY);
+        }
+        saved.tracks().add(track);
+    }
+
+    private ObservationPage inReplicas(ObservationQuery query) {
+        long oldest = now - REACH;
+        int[] found = IntStream.range(0, saved.size())
+                .filter(row -> saved.rows().time[row]
+                                >= Math.max(oldest, query.after().time())
+                        && saved.rows().time[row] < query.through().time()
+                        && (query.tracks().isEmpty() || query.tracks().contains(saved.track(row)))
+                        && (query.identities().isEmpty() || query.identities().contains(saved.rows().identity[row])))
+                .toArray();
+        return new ObservationPage(saved.pick(found), query.through(), oldest, Gaps.NONE, oldest);
+    }
+
+    /** The numbers of those that only the copies can have, read in short pages. */
+    private List<Long> expired(LongSet tracks, long identity) {
+        var seqs = new ArrayList<Long>();
+        ObservationPage.forEach(
+                new ObservationQuery(
+                        Cursor.before(0), Cursor.before(now - REACH), tracks, identity, "", Bbox.WORLD, 25),
+                query -> on(3).addTo(inReplicas(query), query),
+                found -> IntStream.range(0, found.size()).forEach(row -> seqs.add(found.rows().seq[row])));
+        return seqs;
+    }
+}
