@@ -14,7 +14,8 @@ A proxy that strips those headers makes a node's refusal look like no answer. Th
 One that imitates all three is taken for a node.
 
 A success needs another rule, since demanding a header there would shut out a gateway that drops them all. HTML is never a node's answer under `/v1/`.
-Any other is a node's unless it lacks `nosniff` and that host has sent it before.
+Any other is a node's unless it lacks `nosniff` and that host has sent it before. Until it has, a feed, a reader or an export also passes over a reply that it cannot parse.
+Other commands, `backup` among them, fail if their very first reply is such a page that is not HTML.
 
 ## A limit on bodies
 

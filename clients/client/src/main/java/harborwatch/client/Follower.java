@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import harborwatch.model.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import tools.jackson.core.JacksonException;
 
 /** Reads an endless reply on a thread of its own, and moves to another node when one fails, falls silent or lags. */
 public final class Follower implements AutoCloseable {
@@ -154,6 +156,9 @@ public final class Follower implements AutoCloseable {
         try {
             Messages messages = source.read(reply.body());
             return new Connection(node, reply, messages, messages.next());
+        } catch (FormatException | JacksonException e) {
+            reply.body().close();
+            throw new IOException("the reply is not from Harbor Watch: " + e.getMessage(), e);
         } catch (IOException | RuntimeException e) {
             reply.body().close();
             throw e;

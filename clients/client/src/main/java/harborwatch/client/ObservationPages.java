@@ -55,10 +55,7 @@ public final class ObservationPages {
             throws IOException, InterruptedException {
         long oldest = 0;
         byte[] page = get(client, parameters);
-        int lastLine = Math.max(0, page.length - 1);
-        while (lastLine > 0 && page[lastLine - 1] != '\n') {
-            lastLine--;
-        }
+        int lastLine = lastLineOf(page);
         parameters.remove("after");
         try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), page, lastLine, page.length - lastLine)) {
             in.nextToken();
@@ -102,6 +99,21 @@ public final class ObservationPages {
         String path = parameters.entrySet().stream()
                 .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
                 .collect(joining("&", "/v1/observations?", ""));
-        return Retries.patiently(() -> client.get(path));
+        return Retries.patiently(() -> {
+            byte[] page = client.get(path);
+            int lastLine = lastLineOf(page);
+            if (!new String(page, lastLine, page.length - lastLine, UTF_8).contains("\"oldest\"")) {
+                throw new IOException("the reply is not a page of observations");
+            }
+            return page;
+        });
+    }
+
+    private static int lastLineOf(byte[] page) {
+        int start = Math.max(0, page.length - 1);
+        while (start > 0 && page[start - 1] != '\n') {
+            start--;
+        }
+        return start;
     }
 }

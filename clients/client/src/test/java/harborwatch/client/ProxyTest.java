@@ -114,6 +114,19 @@ class ProxyTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"back soon\n", "{\"status\":\"maintenance\"}\n"})
+    void aPageBeforeAnyNodeHasAnsweredIsNoAnswerEither(String page) throws Exception {
+        var reply = new Reply(200, page, Map.of());
+        proxy.on("/v1/updates", reply::send);
+        proxy.on(
+                "/v1/observations",
+                exchange -> (requests.incrementAndGet() == 1 ? reply : ofNode(200, "{\"oldest\":7}\n")).send(exchange));
+
+        assertThatThrownBy(() -> client.updates(UpdateQuery.FROM_NOW, _ -> {})).isExactlyInstanceOf(IOException.class);
+        assertThat(ObservationPages.read(client, Map.of(), (_, _) -> {})).isEqualTo(7);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {100_000, 4_000})
     void requestsAreCutToItsLimitOnBodies(int mostBytes) {
         proxy.on("/v1/observations", exchange -> save(exchange, mostBytes));

@@ -79,7 +79,7 @@ final class CsvColumns {
             Column.ALTITUDE);
 
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-    private static final Pattern BRACKETS = Pattern.compile("[(\\[].*");
+    private static final Pattern BRACKETS = Pattern.compile("[(\\[（［].*");
     private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]");
     private static final Pattern OWNER =
             Pattern.compile("^(ais|adsb|vessel|ship|aircraft|target|gps|gnss|position|properties|reported)");
@@ -138,8 +138,8 @@ final class CsvColumns {
             }
         });
         // In a table of ships, that would be a track's number.
-        if (isOfAircraft() && !has(Column.COURSE) && names.contains("track")) {
-            fieldOf[Column.COURSE.ordinal()] = names.indexOf("track");
+        if (isOfAircraft() && !has(Column.COURSE)) {
+            fieldOf[Column.COURSE.ordinal()] = freeField("(ground)?track(angle)?(deg|degrees)?(true)?");
             factorOf[Column.COURSE.ordinal()] = 1;
         }
     }

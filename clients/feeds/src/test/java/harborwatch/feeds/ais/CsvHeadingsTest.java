@@ -25,6 +25,7 @@ final class CsvHeadingsTest {
                 "Mode-S hex,GS (kt),Track,Pressure altitude (ft),Mode 3/A | 3C00A1,194.4,80,10000,7700",
                 "ICAO 24-bit address,Aircraft speed (m/s),Course,alt_m_amsl,SSR code | 3c00a1,100,80,3048,7700",
                 "AircraftAddress,Speed,Track,GPS altitude [feet],Transponder code | 3c00a1,194.4,80,10000,7700",
+                "Hex code,Speed（kn）,track_deg,Altitude（ft）,Sqk | 3c00a1,194.4,80,10000,7700",
                 "MMSI,ICAO,SOG,COG,Altitude (m),Squawk | ,3c00a1,194.4,80,3048,7700"
             })
     void aTableOfAircraftGivesAircraft(String headings, String cells) {
