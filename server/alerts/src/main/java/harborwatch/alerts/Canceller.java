@@ -160,7 +160,9 @@ final class Canceller {
         if (ending.shown() == null) {
             concernedBy(ending).forEach(one -> apply(ending, one, fleet, nowMs));
         } else {
-            concernedBy(ending).forEach(one -> standDownIfCopy(ending, one, fleet, nowMs));
+            // The alert of a nameless report takes the identity of its track.
+            (ending.identity() == Identity.NONE ? cases.matching(Case::stands) : concernedBy(ending))
+                    .forEach(one -> standDownIfCopy(ending, one, fleet, nowMs));
         }
         return true;
     }

@@ -45,6 +45,7 @@ final class Cases {
     /** Those that are ahead of their rows, the longest waiting first. */
     private final SequencedSet<Case> unsaved = new LinkedHashSet<>();
 
+    private final Set<Case> unpublished = new LinkedHashSet<>();
     private final Map<Case, Integer> leaving = new LinkedHashMap<>();
 
     Cases(int shard, Tables tables, int table) {
@@ -198,6 +199,12 @@ final class Cases {
         return List.copyOf(byId.values());
     }
 
+    /** Those that are new in this step, or held back. */
+    List<Case> unpublished() {
+        unpublished.removeIf(one -> one.published != null || !isHere(one));
+        return List.copyOf(unpublished);
+    }
+
     /** Those that have changed in this step. */
     Set<Case> changed() {
         return changed;
@@ -252,6 +259,9 @@ final class Cases {
     }
 
     private void index(Case one) {
+        if (one.published == null) {
+            unpublished.add(one);
+        }
         for (long identity : new long[] {one.calledAs, one.sends, one.given}) {
             if (one.answersTo(identity)) {
                 byIdentity.put(identity, one);

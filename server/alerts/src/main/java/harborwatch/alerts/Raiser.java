@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens cases while there is {@link Room}. Beyond that, one alert for each source counts the calls that have none. */
 final class Raiser {
-    /** An alert that is sent for comes well within this time, unless its shard is changing its worker. */
-    private static final long HOLD_MS = 2_000;
 
     private static final long MINUTE_MS = 60_000;
     private static final String ALL_SOURCES = "";
@@ -80,9 +78,6 @@ final class Raiser {
             raised.alert.calledMs = signal.saidMs();
             raised.notes.remark(
                     "This came %d min late. It is dated %s.".formatted(lateMinutes, dateOf(signal.saidMs())), nowMs);
-        }
-        if (track != 0 && search.sendFor(raised.calledAs, raised.trace.last(fleet))) {
-            raised.heldUntilMs = nowMs + HOLD_MS;
         }
         search.askAtOnce(raised, fleet, nowMs);
         cases.touch(raised);

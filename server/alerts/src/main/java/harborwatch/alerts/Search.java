@@ -7,10 +7,13 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes an alert that has no track, has lost it, or is on one that is only near, to its craft. Its shard asks all others again and again, and sends the alert to one that has
@@ -21,6 +24,15 @@ final class Search {
     private static final long ASKS_FOR_STALE_EVERY_MS = 10_000;
 
     private static final long CANCELLED_FOR_MS = 60_000;
+
+    /** An alert that is sent for comes well within this time, unless its shard is changing its worker. */
+    private static final long HOLD_MS = 2_000;
+
+    /** Within this time a new worker hears of its neighbours' casualties, and of those that other shards seek. */
+    private static final long UNINFORMED_MS = 1_200;
+
+    /** Within this time of a stalled report comes word of the alert that its sender has raised meanwhile. */
+    private static final long LETTER_MS = 500;
 
     private record Request(List<Sighting> sought, long askedMs) {}
 
@@ -54,9 +66,52 @@ final class Search {
         }
         List<Case> peers = cases.answeringTo(Identity.NONE).stream()
                 .filter(one -> one.stands() && one.trace.fits(arrived.trace.last(fleet), fleet))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (peers.stream().allMatch(one -> one.track == 0)) {
+            peers.addAll(takersOf(arrived.alert.sensor, arrived.alert.emergency, arrived.trace.last(fleet), fleet));
+        }
         peers.stream().filter(one -> one.track != 0).findFirst().ifPresent(tracked -> arrived.placeOn(tracked.track));
         return peers;
+    }
+
+    /** The cases on tracks that have taken a nameless report, and so may since have got a name. */
+    private List<Case> takersOf(@Nullable String sensor, Emergency kind, Sighting place, Fleet fleet) {
+        return cases.matching(one -> one.stands()
+                && one.track != 0
+                && one.witnesses.sensors().contains(sensor)
+                && one.gist.includes(kind)
+                && place.mayBe(one.trace.last(fleet).nameless()));
+    }
+
+    /** A nameless report that was long on its way here has an alert at its sender, which is sent for. */
+    void claim(Signal report, int sender, Fleet fleet) {
+        if (report.identity() == null) {
+            for (Case taker : takersOf(report.sensor(), report.emergency(), report.sighting(), fleet)) {
+                mail.to(sender).found.put(Identity.NONE, report.sighting());
+                taker.heldUntilMs = taker.alert.raisedMs + HOLD_MS;
+            }
+        }
+    }
+
+    /** For a case that is not yet published: it waits a moment, if its casualty may have an alert on another shard. */
+    void holdBack(Case raised, Fleet fleet, long nowMs) {
+        long heldUntilMs = raised.heldUntilMs;
+        // A gateway has asked every shard before it brings a call, but a report is heard wherever it falls.
+        boolean isByReport = raised.track != 0 && !raised.trace.isByIdentityAlone;
+        if ((raised.track != 0 && sendFor(raised.calledAs, raised.trace.last(fleet)))
+                || (isByReport && fleet.mayBeANeighboursCasualty(raised.track))) {
+            raised.heldUntilMs = raised.alert.raisedMs + HOLD_MS;
+        } else if (isByReport && raised.alert.raisedMs == nowMs) {
+            if (nowMs - raised.saidMs >= Signal.STALLED_MS && fleet.isAtAnEdge(raised.track)) {
+                raised.heldUntilMs = Math.max(heldUntilMs, nowMs + LETTER_MS);
+            } else if (fleet.wasTakenOverWithin(UNINFORMED_MS)) {
+                // The takeover may have held the report up, and that counts.
+                raised.heldUntilMs = Math.max(heldUntilMs, Math.min(nowMs + UNINFORMED_MS, raised.saidMs + HOLD_MS));
+            }
+        }
+        if (raised.heldUntilMs != heldUntilMs || raised.heldUntilMs <= nowMs) {
+            cases.touch(raised);
+        }
     }
 
     private static boolean isOnlyAPlace(Case one) {
@@ -170,7 +225,7 @@ final class Search {
     }
 
     /** Sends for the alerts that other shards have for this craft. Returns false if none is known. */
-    boolean sendFor(long identity, Sighting craft) {
+    private boolean sendFor(long identity, Sighting craft) {
         List<Integer> seekers = requests.row(identity).entrySet().stream()
                 .filter(request -> request.getValue().sought.stream().anyMatch(craft::mayBe))
                 .map(Map.Entry::getKey)

@@ -135,7 +135,8 @@ public final class Watch {
         if (nowMs - reviewedMs >= REVIEW_MS) {
             review(fleet, nowMs);
         }
-        for (Letter letter : mail.take()) {
+        List<Letter> letters = mail.take();
+        for (Letter letter : letters) {
             letter.endings.forEach(ending -> canceller.take(ending, fleet, nowMs));
             letter.calls.forEach(missed -> queries.hear(missed, letter.from, fleet, nowMs));
             briefing.read(letter);
@@ -143,6 +144,7 @@ public final class Watch {
         }
         arrivals.forEach(search::noteArrival);
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
+        letters.forEach(letter -> letter.calls.forEach(missed -> search.claim(missed.signal(), letter.from, fleet)));
         List<Case> arrivalsOfRules = rules.step(turn, fleet);
         List<Supplier<Finding>> findings = turn.queries().stream()
                 .map(query -> answer(query, fleet, nowMs))
@@ -154,6 +156,7 @@ public final class Watch {
         unsettled.remove(0L);
         unsettled.forEach(track -> casualties.reconcile(track, answered.contains(track), fleet, nowMs));
         unsettled.clear();
+        cases.unpublished().forEach(one -> search.holdBack(one, fleet, nowMs));
 
         if (turn.versionSkip() > 0) {
             // A repair takes many records, and each alert skips in the first that has it.
@@ -266,7 +269,7 @@ public final class Watch {
                 cases.touch(one);
             }
             boolean isStale = one.stands() && nowMs - one.heardMs >= Casualties.HOLD_MS;
-            if (one.published == null || (one.stands() && isStale != one.alert.isStale)) {
+            if (one.stands() && isStale != one.alert.isStale) {
                 one.alert.isStale = isStale;
                 cases.touchLazily(one);
             }

@@ -25,7 +25,6 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
 import harborwatch.stream.gateway.UnavailableException;
 import harborwatch.stream.message.Message;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -273,9 +272,8 @@ final class AlertDeskTest {
         cluster.isLost = _ -> false;
         cluster.scheduler.runFor(10_000);
         assertThat(alerts.newest.values())
-                .filteredOn(Alert::isActive)
-                .map(Alert::track)
-                .containsExactly(casualty);
+                .singleElement()
+                .matches(alert -> alert.isActive() && alert.track() == casualty);
     }
 
     @Test
@@ -294,11 +292,11 @@ final class AlertDeskTest {
         assertThat(alerts.newest.values()).noneMatch(Alert::isActive);
     }
 
-    @Test
-    @KnownBug("stalled-nameless-call-sounds-twice")
-    void aNamelessOneOnANamedShipEndsWithOneAlert() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNamelessOneOnANamedShipEndsWithOneAlert(boolean isClosedMeanwhile) {
         int edgeE7 = veryEdgeOfNextShard();
-        launch(SHIP, edgeE7 - 100);
+        long ship = launch(SHIP, edgeE7 - 100);
         cluster.isLost = message -> message instanceof Message.Delivery;
         var sighting = new Observations();
         int row = sighting.add("drone", ++lastSeq, cluster.scheduler.nowMs(), edgeE7 + 100, 0);
@@ -306,11 +304,22 @@ final class AlertDeskTest {
         sighting.condition[row] = Condition.with(Condition.NONE, Emergency.DISTRESS);
         cluster.sensors.send(sighting);
         cluster.scheduler.runFor(4_000);
+        Alert seen = alerts.newest.values().iterator().next();
+        if (isClosedMeanwhile) {
+            outcomeOf(new Act(Action.CLOSE, seen.id(), seen.version(), "north", null));
+        }
 
         cluster.isLost = _ -> false;
         cluster.scheduler.runFor(10_000);
 
-        assertThat(alerts.newest.values()).filteredOn(Alert::isActive).hasSizeLessThan(2);
+        if (isClosedMeanwhile) {
+            assertThat(alerts.newest.values()).noneMatch(Alert::isActive);
+        } else {
+            assertThat(alerts.newest.values())
+                    .singleElement()
+                    .matches(alert -> alert.isActive() && alert.track() == ship);
+        }
+        assertThat(emergencyOf(ship)).isEqualTo(isClosedMeanwhile ? Emergency.NONE : Emergency.DISTRESS);
     }
 
     @Test

@@ -37,6 +37,21 @@ public interface Fleet {
         return List.of();
     }
 
+    /** Whether some of a track's reports may fall to another shard. */
+    default boolean isAtAnEdge(long track) {
+        return false;
+    }
+
+    /** Whether a neighbouring shard has a casualty that this track may turn out to be. */
+    default boolean mayBeANeighboursCasualty(long track) {
+        return false;
+    }
+
+    /** Whether the tracks were taken over within this time, so that little is known yet of the other shards. */
+    default boolean wasTakenOverWithin(long lastMs) {
+        return false;
+    }
+
     /** Those that send this identity, or have been given it. */
     List<Craft> answeringTo(long identity);
 

@@ -126,6 +126,10 @@ public record Sighting(
         return new Sighting(identity, 0, place, timeMs, speedMps, isCalled);
     }
 
+    public Sighting nameless() {
+        return new Sighting(Identity.NONE, track, place, timeMs, speedMps, isCalled);
+    }
+
     /** As a craft that is no faster than it has been seen to be. */
     public Sighting unhurried() {
         return new Sighting(identity, track, place, timeMs, orZero(speedMps), isCalled);

@@ -26,6 +26,9 @@ public record Signal(
         long latestMs,
         @Nullable Place place,
         @Nullable String text) {
+    /** A shard raises the alert itself if a neighbour has not taken its report for so long. */
+    public static final long STALLED_MS = 2_000;
+
     private static final float ASSUMED_ERROR_M = 100;
 
     /** The ordinals are stored. */

@@ -1,5 +1,6 @@
 package harborwatch.stream.transfer;
 
+import harborwatch.model.alert.Signal;
 import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.ShardCounters;
@@ -24,7 +25,7 @@ public final class TransferSender {
     private static final long REMIND_AFTER_MS = 400;
     private static final long UNREACHABLE_AFTER_MS = 1_000;
     /** Longer than a change of worker usually takes. */
-    private static final long STALLED_AFTER_MS = 2_000;
+    private static final long STALLED_AFTER_MS = Signal.STALLED_MS;
 
     private static final int MAX_UNCONFIRMED_TRANSFERS = 64;
     private static final int NUMBERS_PER_RECORD = 4;

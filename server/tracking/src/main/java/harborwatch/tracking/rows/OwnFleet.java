@@ -6,6 +6,9 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
+import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.geometry.Measurement;
+import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Distress;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows our own tracks to the alerts, and takes their word on which are casualties. */
 public final class OwnFleet implements Fleet {
+    /** How far from a casualty its double can begin. */
+    private static final double DOUBLE_M = 300;
+
     private final Tracks tracks;
     private final Sensors sensors;
     private final Changes changes;
@@ -45,6 +51,33 @@ public final class OwnFleet implements Fleet {
     public List<String> receiversOf(long id) {
         Track track = tracks.withId(id);
         return track == null ? List.of() : sensors.namesAmong(track.transponder.receivers);
+    }
+
+    @Override
+    public boolean isAtAnEdge(long id) {
+        Track track = tracks.withId(id);
+        return track != null && track.neighbours.length > 0;
+    }
+
+    @Override
+    public boolean mayBeANeighboursCasualty(long id) {
+        Track track = tracks.withId(id);
+        if (track == null) {
+            return false;
+        }
+        var place = new Position().set(track.latE7, track.lonE7);
+        var reach = new Measurement().spread(DOUBLE_M * DOUBLE_M, 0, DOUBLE_M * DOUBLE_M);
+        return tracks.index
+                .near(place, track.timeMs, reach, 1)
+                .intStream()
+                .mapToObj(tracks::at)
+                .anyMatch(other ->
+                        other != null && other.isGhost() && other.isInDistress() && !Identities.conflict(track, other));
+    }
+
+    @Override
+    public boolean wasTakenOverWithin(long lastMs) {
+        return tracks.clock.downtimeSince(tracks.clock.awakeMs() - lastMs) > 0;
     }
 
     @Override
