@@ -26,7 +26,6 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Dissent;
-import harborwatch.tracking.track.Sight;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import harborwatch.tracking.update.Updater;
@@ -55,6 +54,7 @@ public final class FixAssociator {
     private final Gate gate;
     private final Antennas antennas;
     private final LastWord lastWord;
+    private final Arrivals arrivals;
     private final Rivalry rivalry;
     private final Stations stations;
     private final CorrectedCallers correctedCallers;
@@ -75,6 +75,7 @@ public final class FixAssociator {
         antennas = new Antennas(tracks);
         correctedCallers = new CorrectedCallers(tracks, edges);
         lastWord = new LastWord(tracks, changes, updater);
+        arrivals = new Arrivals(tracks.relays, changes, updater);
         rivalry = new Rivalry(tracks, changes);
         stations = new Stations(tracks, changes);
     }
@@ -85,7 +86,7 @@ public final class FixAssociator {
             updater.list(corrected, fix);
             return;
         }
-        if (isFrozen(fix) || isAtAStation(fix)) {
+        if (isFrozen(fix) || isAtAStation(fix) || hasArrived(fix)) {
             return;
         }
         isRelayed = isSurelyOld = isLateRepeat = false;
@@ -163,6 +164,17 @@ public final class FixAssociator {
         if (!track.isGhost()) {
             Steadiness.noteFix(track, fix);
         }
+        return true;
+    }
+
+    /** Applies a fix that brings its ship to rest, and then returns true. */
+    private boolean hasArrived(Report fix) {
+        Track ship = tracks.holders.first(fix.identity);
+        if (ship == null || !arrivals.berths(ship, fix) || !edges.mayTake(ship, fix)) {
+            return false;
+        }
+        arrivals.apply(ship, fix);
+        stations.leaveCountWith(ship);
         return true;
     }
 
@@ -400,19 +412,7 @@ public final class FixAssociator {
                 && track.identity == fix.identity
                 && isSharp(fix)
                 && track.believesVelocities()
-                && Identities.contradict(track.transponder.fix, Course.of(fix, track))
-                && !wasFollowedTo(track, fix, track.transponder.fix);
-    }
-
-    /** True if scans have followed a ship from the berth of its last fix, for most of the way to this one. */
-    private static boolean wasFollowedTo(Track track, Report fix, Course last) {
-        Sight plot = track.sight;
-        Course next = Course.of(fix, track);
-        return last.speedMps() < Tuning.AT_REST_MPS
-                && plot.timeMs > last.timeMs()
-                && plot.holdsAt(plot.timeMs)
-                && next.distanceTo(plot.timeMs, plot.latE7, plot.lonE7)
-                        < Tuning.OFF_COURSE_SHARE * last.distanceTo(plot.timeMs, plot.latE7, plot.lonE7);
+                && Identities.contradict(track.transponder.fix, Course.of(fix, track));
     }
 
     /** True if an object could have got from its track to a fix, by any manoeuvre. */

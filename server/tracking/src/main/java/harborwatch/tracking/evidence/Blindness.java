@@ -75,7 +75,7 @@ public final class Blindness {
         return Score.isHopeless(track)
                 && track.wasEverLive
                 && track.hasIdentity()
-                && track.transponder.intervalS > 0
+                && (track.transponder.intervalS > 0 || !track.mayHaveNamesake)
                 && !track.isFlying()
                 && !track.isSuppressed()
                 && !Identities.isFresh(track, timeMs);

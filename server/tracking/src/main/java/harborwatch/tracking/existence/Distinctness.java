@@ -14,13 +14,13 @@ import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.pairs.StationKeeping;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import harborwatch.tracking.track.Transponder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +44,6 @@ final class Distinctness {
 
     private static final long ALIGNED_MS = 30_000;
 
-    /** Fixes can seem to bear out a course that is this far off. */
-    private static final double UNNOTICED_RAD = 0.7;
-
     private static final long COURSE_KNOWN_MS = 10_000;
 
     /** How late a relay may pass fixes on. */
@@ -68,12 +65,15 @@ final class Distinctness {
     private static final long PAST_MS = 45_000;
     private static final long UNFED_MS = 5_000;
     private static final long LONG_UNSEEN_MS = 20_000;
+    /** A track that has had no news for this long is reviewed less often; see {@link Vigilance}. */
+    private static final long DOZE_MS = 8_000;
 
     private final Tracks tracks;
     private final AwakeClock clock;
     private final Pair pair;
     private final Room room;
     private final Room farRoom;
+    private final StationKeeping stationKeeping;
 
     Distinctness(Tracks tracks) {
         this.tracks = tracks;
@@ -81,6 +81,7 @@ final class Distinctness {
         pair = new Pair(tracks);
         room = new Room(tracks);
         farRoom = new Room(tracks);
+        stationKeeping = new StationKeeping(tracks);
     }
 
     /** Doubts a live track, or those of its neighbours that are weaker. Returns true if it has found any such pair. */
@@ -89,7 +90,7 @@ final class Distinctness {
             return false;
         }
         if (staysInDoubt(track)) {
-            doubt(track);
+            doubt(track, 0);
             return false;
         }
         double reachM = farReachM(track);
@@ -103,7 +104,7 @@ final class Distinctness {
                 weaker = weaker.isAtEase ? track : null;
             }
             if (weaker != null && (weaker == track || !track.isUnconfirmed)) {
-                doubt(weaker);
+                doubt(weaker, dozeMs(track));
                 tracks.timers.alert(weaker);
                 hasFound = true;
             }
@@ -118,8 +119,14 @@ final class Distinctness {
                 && (isUnfed(track) || isUnwatched(track) || tracks.holders.namesake(track) != null);
     }
 
-    private void doubt(Track track) {
-        track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, clock.awakeMs());
+    /** A doubt must last until the track that has raised it looks again. */
+    private void doubt(Track track, long forMs) {
+        track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, clock.awakeMs() + forMs);
+    }
+
+    private long dozeMs(Track track) {
+        long quietMs = clock.awakeMs() - track.heardAwakeMs;
+        return quietMs > DOZE_MS ? Math.min(quietMs / 4, DOZE_MS) : 0;
     }
 
     /** Zero for a track whose double can only be among its near neighbours. */
@@ -290,22 +297,14 @@ final class Distinctness {
                 && !Pair.areKnownApart(ship, echo);
     }
 
-    /** A stated course may be an old one. Then neither a ship's velocity nor its keel tells it from an echo close by. */
+    /** A stated velocity may be an old one, so only the places of her fixes tell a ship from an echo that is seen instead. */
     private boolean isMisledFrom(Track ship, Track echo) {
-        Transponder own = ship.transponder;
         return ship.hasIdentity()
                 && Math.min(ship.speedMps(), echo.speedMps()) > Motion.ANCHORED_MPS
                 && tracks.detections.isSeenInPlaceOf(echo, ship)
-                && (pair.of(ship, echo).gap.length() < Hull.reachM(ship)
-                        || pair.gap.distanceSquared() < SHIPS_CLOSE_SQUARED)
-                && (own.dissent != null
-                        || !ship.believesVelocities()
-                        || (own.intervalS > 0 && !own.movesAsSaid)
-                        || (ship.headingDeg() < 0
-                                && echo.spanMs() >= COURSE_KNOWN_MS
-                                && pair.partingSquared() < square(UNNOTICED_RAD) * ship.speedSquared()))
+                && stationKeeping.holds(ship, echo)
                 && !haveKeptCompany(ship, echo)
-                && room.isClearAround(echo, ENDS_M, 1);
+                && (stationKeeping.liesInLine(echo) || room.isClearAround(echo, ENDS_M, 1));
     }
 
     /** Call it with the pair set, for a ship under way. */

@@ -15,6 +15,7 @@ import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Dormancy;
+import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Pasts;
 import harborwatch.tracking.pairs.Sightings;
@@ -485,6 +486,7 @@ final class Duplicates {
         Track boat = ship == one ? other : one;
         if (boat.hasIdentity()
                 || !(pasts.isBystander(boat, ship)
+                        || (ship.hasIdentity() && Encounters.wereLongSeenTogether(ship, boat, tracks))
                         || parts.mayHaveAnotherEcho(ship, boat)
                         || Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM))) {
             return false;

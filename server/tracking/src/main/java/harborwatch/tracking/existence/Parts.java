@@ -1,14 +1,18 @@
 package harborwatch.tracking.existence;
 
+import static harborwatch.tracking.geometry.Numbers.square;
+
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
+import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.evidence.Score;
+import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Aliases;
@@ -18,12 +22,14 @@ import harborwatch.tracking.pairs.Echoes.Match;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
+import harborwatch.tracking.pairs.StationKeeping;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Part;
+import harborwatch.tracking.track.StatedVelocity;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
@@ -57,6 +63,7 @@ final class Parts {
     private final Room room;
     private final Echoes echoes;
     private final Aliases aliases;
+    private final StationKeeping stationKeeping;
 
     private final Position place = new Position();
 
@@ -69,6 +76,7 @@ final class Parts {
         room = new Room(tracks);
         echoes = new Echoes(tracks, sensors, room);
         aliases = new Aliases(tracks);
+        stationKeeping = new StationKeeping(tracks);
     }
 
     /** Call it when a part has had a report. Returns false if it is a part no longer. */
@@ -166,15 +174,36 @@ final class Parts {
     }
 
     private boolean join(Track echo, Track ship) {
-        if (!ship.isOnScreen()
-                || !mayJoin(ship)
-                || !mayJoin(echo)
-                || Encounters.wereApart(ship, echo)
-                || !echoes.standsFor(echo, ship)) {
+        if (!ship.isOnScreen() || !mayJoin(ship) || !mayJoin(echo) || Encounters.wereApart(ship, echo)) {
+            return false;
+        }
+        if (!echo.hasIdentity() && Identities.hadAFixLast(ship) && stationKeeping.beliesVelocity(ship, echo)) {
+            steerBy(echo, ship);
+        }
+        if (!echoes.standsFor(echo, ship)) {
             return false;
         }
         unite(echo, ship);
         return true;
+    }
+
+    /** Puts a ship on her last fix with an echo's velocity, in place of the one that she states. */
+    private void steerBy(Track echo, Track ship) {
+        Course fix = Objects.requireNonNull(ship.transponder.fix);
+        ship.transponder.fix =
+                new Course(fix.timeMs(), fix.latE7(), fix.lonE7(), echo.eastMps, echo.northMps, fix.errM());
+        ship.latE7 = fix.latE7();
+        ship.lonE7 = fix.lonE7();
+        var error = new Measurement().spread(square(fix.errM()), 0, square(fix.errM()));
+        tracks.filters.start(
+                ship,
+                new Gaussian().start(error, echo.eastMps, echo.northMps, square(echo.errMps)),
+                Filters.USUAL_AGILITY,
+                0);
+        ship.statedVelocity = StatedVelocity.belied(ship);
+        ship.trackerStateIsDue();
+        tracks.index.follow(ship);
+        changes.touch(ship);
     }
 
     /** For two tracks that are one ship. Returns true if it has merged them as its antenna's and its echo's. */

@@ -45,10 +45,11 @@ public final class Encounters {
     private static final double CLOSED_M = 12;
     private static final double APART_M = 2 * Pair.TOUCHING_M;
     private static final double ERRORS = 2;
+    private static final double RESOLVED_ERRORS = 3;
 
     // Of a sensor's last 32 scans, those that must have seen both: of any two, and of two that may be a hull's ends.
-    private static final int SCANS_TOGETHER = 10;
-    private static final int SCANS_TOGETHER_IN_LINE = 18;
+    private static final int SCANS_TOGETHER = 5;
+    private static final int SCANS_TOGETHER_IN_LINE = 14;
 
     private record Neighbour(Acquaintance known, double distanceM) {}
 
@@ -70,9 +71,13 @@ public final class Encounters {
     private static boolean knows(Track named, Track other) {
         Acquaintance known = Acquaintance.of(named, other);
         return known != null
-                && (known.proof() == Proof.TWO
-                        || (known.proof() == Proof.HAD_AN_ECHO
-                                && Course.of(named).distanceTo(other) > APART_M));
+                && (known.proof() == Proof.TWO || (known.proof() == Proof.HAD_AN_ECHO && !hasSettledOn(named, other)));
+    }
+
+    /** A neighbour's track may have passed to the named one's own echo. One that only crosses her way has not. */
+    private static boolean hasSettledOn(Track named, Track other) {
+        return Course.of(named).distanceTo(other) < Pair.TOUCHING_M
+                && Math.hypot(named.eastMps - other.eastMps, named.northMps - other.northMps) < other.errMps;
     }
 
     /** True if a plot that fits both is the other's, since that had the only echo while they were apart. */
@@ -139,6 +144,7 @@ public final class Encounters {
         }
         List<Acquaintance> before = named.acquaintances;
         named.acquaintances = neighbours.isEmpty() ? List.of() : nearest(neighbours);
+
         return !neighbours.isEmpty()
                 && named.acquaintances.stream()
                         .anyMatch(known -> known.proof() == Proof.TWO && !before.contains(known));
@@ -279,20 +285,26 @@ public final class Encounters {
                 && (sensor == null || nowMs - sensor.realignedMs() > REALIGNED_MS);
     }
 
+    /** For the moments before a ship is found to have faded. Her last few scans alone would make the two one. */
+    public static boolean wereLongSeenTogether(Track ship, Track boat, Tracks tracks) {
+        return !Hull.isKnownLong(ship) && scansTogether(ship, boat, tracks) >= SCANS_TOGETHER_IN_LINE;
+    }
+
+    private static int scansTogether(Track named, Track other, Tracks tracks) {
+        return tracks.detections
+                .overlap(named, other, tracks.sensors, 0, Integer.SIZE)
+                .resolved();
+    }
+
     private boolean hadAnEchoEach(Track named, Track other) {
-        if (!other.isPublishedLive()
-                || named.mooring != null
-                || Course.of(named).distanceTo(other) > REACH_M / 2) {
+        if (named.mooring != null || !EchoSearch.hasSeenOnly(other, named)) {
             return false;
         }
         pair.at(named, other, named.sight.timeMs);
-        return pair.gap.length() > APART_M
-                && tracks.detections
-                                .overlap(named, other, tracks.sensors, 0, Integer.SIZE)
-                                .resolved()
-                        >= (mayBeOnItsHull(named) || Hull.liesAlong(named, pair.gap)
-                                ? SCANS_TOGETHER_IN_LINE
-                                : SCANS_TOGETHER);
+        // Rough plots of a hull's middle fall to the tracks on its ends by turns, so that either seems to fade.
+        boolean mayBeEnds = mayBeOnItsHull(named);
+        return pair.gap.length() > Math.max(APART_M, mayBeEnds ? RESOLVED_ERRORS * Math.sqrt(other.sight.widestM2) : 0)
+                && scansTogether(named, other, tracks) >= (mayBeEnds ? SCANS_TOGETHER_IN_LINE : SCANS_TOGETHER);
     }
 
     /** Call it with the pair set. */
@@ -300,8 +312,9 @@ public final class Encounters {
         return !flies(named) && Hull.covers(named, pair.gap, 1, true);
     }
 
+    /** Each fix ends a row of misses, so those alone do not tell. */
     private static boolean hasFaded(Track named) {
-        return named.missesInARow >= MISSES_TO_FADE;
+        return named.missesInARow >= MISSES_TO_FADE || EchoSearch.isOwed(named);
     }
 
     private boolean hasNoEcho(Track named) {

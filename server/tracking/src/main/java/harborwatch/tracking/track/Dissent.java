@@ -19,7 +19,7 @@ public record Dissent(Course origin, Course first, Course last, Proof proof, Tra
     private static final double OFF_COURSE_SHARE = 0.2;
     private static final double MISTIMING_S = 1;
     /** A boat that is at rest at two fixes may have moved this fast between them. */
-    private static final double LEAST_PACE_MPS = 4;
+    public static final double LEAST_PACE_MPS = 4;
 
     private static final double PACE_MARGIN = 1.5;
     private static final long LONGEST_INTERVAL_MS = 400_000;

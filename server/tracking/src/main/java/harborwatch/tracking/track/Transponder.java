@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transponder {
     private static final double LONGEST_INTERVAL_S = 250;
-    static final double AT_REST_S = 180;
+    public static final double AT_REST_S = 180;
     /** Archives keep one report a minute. */
     public static final double SLOWEST_UNDER_WAY_S = 65;
 
