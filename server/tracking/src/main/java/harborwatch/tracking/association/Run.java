@@ -11,7 +11,7 @@ import harborwatch.tracking.sensor.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Strays of any sensors that one object could have made, judged by their positions alone.
+ * Strays of any sensors that one object could have made, judged by their positions.
  *
  * @param before the same run without its last stray
  * @param belief a Kalman filter's, whose place is measured from the last stray
@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double score) {
     private static final int PLOTS_TO_PROVE = 4;
     private static final int MOST_PLOTS = 16;
+    /** A spent run must earn this back. On its old credit it would take any clutter within a turn's reach, and lead its track off. */
+    private static final double SPENT_SCORE = Score.TO_SHOW - 4;
 
     /** Of its longest gap. A sooner repeat tests no course, and some course joins any two ships. */
     private static final double LEAST_REPEAT_SHARE = 0.05;
@@ -111,7 +113,7 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
         for (Run run = before; run != null; run = run.before) {
             run.last.spentOn = last;
         }
-        return new Run(null, last, belief, Math.min(plots, PLOTS_TO_PROVE), score);
+        return new Run(null, last, belief, Math.min(plots, PLOTS_TO_PROVE), Math.min(score, SPENT_SCORE));
     }
 
     boolean surelyFlies() {

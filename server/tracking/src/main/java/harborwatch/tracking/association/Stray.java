@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
@@ -21,6 +22,7 @@ final class Stray {
     final Sensor sensor;
     final long timeMs;
     final boolean isSharp;
+    final @Nullable Height height;
     /** The track that it began or moved, if any. */
     @Nullable
     Track track;
@@ -47,6 +49,8 @@ final class Stray {
         sensor = plot.sensor;
         timeMs = plot.timeMs;
         isSharp = plot.errorM <= Report.ROUGH_M;
+        Height measured = plot.height();
+        height = measured == null ? null : measured.copy();
         ee = (float) plot.error.ee;
         en = (float) plot.error.en;
         nn = (float) plot.error.nn;

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Height {
     /** Two heights that are further apart than this, in squared errors, are two objects'. */
     private static final double APART_SQUARED = 3.5 * 3.5;
+    /** The most that one plot's height can say against another. */
+    private static final double LONE_SQUARED = 7;
 
     /** Barometric and satellite heights differ by a few times this, and so do those above the sea and above the ellipsoid. */
     public static final float DATUM_M = 46;
@@ -41,6 +43,8 @@ public final class Height {
     private float biasM;
     /** Odd for a craft's own word. */
     private int source;
+    /** True while a track's rests on one plot, which may have been clutter or another craft's. */
+    private boolean isLone;
 
     public static int sourceOfSensor(int key) {
         return key << 1;
@@ -59,6 +63,7 @@ public final class Height {
         vv = CLIMB_MPS * CLIMB_MPS;
         biasM = sourceBiasM;
         source = from;
+        isLone = false;
         return this;
     }
 
@@ -68,7 +73,15 @@ public final class Height {
         copy.hh = hh;
         copy.hv = hv;
         copy.vv = vv;
+        copy.isLone = isLone;
         return copy;
+    }
+
+    /** Makes it a track's first height. */
+    public Height begin(Height measured) {
+        set(measured.timeMs, measured.metres, (float) Math.sqrt(measured.hh), measured.biasM, measured.source);
+        isLone = !isCraftsOwn();
+        return this;
     }
 
     /** As of its last measurement. */
@@ -98,7 +111,11 @@ public final class Height {
     public static double misfit(@Nullable Height one, @Nullable Height other) {
         return one == null || other == null
                 ? 0
-                : one.misfit(other, one.hasSourceOf(other) ? 0 : square(one.biasM) + square(other.biasM));
+                : Math.min(one.misfit(other), one.isLone || other.isLone ? LONE_SQUARED : Double.MAX_VALUE);
+    }
+
+    private double misfit(Height other) {
+        return misfit(other, hasSourceOf(other) ? 0 : square(biasM) + square(other.biasM));
     }
 
     private double misfit(Height other, double biasVariance) {
@@ -133,23 +150,32 @@ public final class Height {
     /** True if it says more of where its object now is than the other does, by enough to be worth a step between their datums. */
     public boolean isBetterThan(Height other) {
         double stepVariance = hasSourceOf(other) ? 0 : square(DATUM_M);
-        return varianceAfter(secondsTo(other)) + square(biasM) + stepVariance
-                < other.varianceAfter(other.secondsTo(this)) + square(other.biasM);
+        return isLone == other.isLone ? doubtBeside(other) + stepVariance < other.doubtBeside(this) : other.isLone;
+    }
+
+    /** A craft's own word is what others are asked to keep clear of, so its bias is not held against it. */
+    private double doubtBeside(Height other) {
+        return varianceAfter(secondsTo(other)) + (isCraftsOwn() ? 0 : square(biasM));
     }
 
     /** Takes in a measurement, unless that is old, or of another source that is no better. */
     public void update(Height measured) {
         boolean isOwn = hasSourceOf(measured);
-        if (isOwn ? measured.timeMs <= timeMs : !measured.isBetterThan(this)) {
+        if (isOwn && measured.timeMs <= timeMs) {
+            return;
+        }
+        double seconds = secondsTo(measured);
+        double misfit = misfit(measured);
+        boolean isSurprise = misfit > APART_SQUARED;
+        if (seconds > 2 * LONGEST_CLIMB_S || (isLone && misfit > LONE_SQUARED)) {
+            begin(measured);
+            return;
+        }
+        isLone = false;
+        if (!isOwn && !measured.isBetterThan(this)) {
             return;
         }
         double missM = measured.above(this);
-        double seconds = secondsTo(measured);
-        if (seconds > 2 * LONGEST_CLIMB_S) {
-            set(measured.timeMs, measured.metres, (float) Math.sqrt(measured.hh), measured.biasM, measured.source);
-            return;
-        }
-        boolean isSurprise = differ(this, measured);
         metres += (float) climbTo(measured);
         hh = (float) varianceAfter(seconds);
         hv += (float) (seconds * (vv + seconds * NOISE / 2));
@@ -185,7 +211,7 @@ public final class Height {
         double shared = hv / errorM;
         out.putInt(halves(errorM, shared))
                 .putInt(halves(Math.sqrt(Math.max(0, vv - square(shared))), climbMps))
-                .putVarint(Math.round(biasM))
+                .putVarint(2L * Math.round(biasM) + (isLone ? 1 : 0))
                 .putSignedVarint(rowMs - timeMs)
                 .putInt(source);
     }
@@ -193,8 +219,9 @@ public final class Height {
     public void read(ByteReader in, long rowMs, float heightM) {
         int first = in.getInt();
         int second = in.getInt();
-        float sourceBiasM = (float) in.getVarint();
-        set(rowMs - in.getSignedVarint(), heightM, half(first), sourceBiasM, in.getInt());
+        long bias = in.getVarint();
+        set(rowMs - in.getSignedVarint(), heightM, half(first), (float) (bias >> 1), in.getInt());
+        isLone = (bias & 1) != 0;
         hv = half(first) * half(first >> Short.SIZE);
         vv = (float) (square(half(first >> Short.SIZE)) + square(half(second)));
         climbMps = half(second >> Short.SIZE);

@@ -41,6 +41,8 @@ public final class Foresight {
 
     private static final long UNTRIED_MS = 8_500;
     private static final double VAGUE_MPS = 45;
+    /** Two scans of a slow radar. */
+    private static final long STALLED_MS = 20_000;
 
     private Foresight() {}
 
@@ -110,6 +112,13 @@ public final class Foresight {
                 track.foresight, last.isCoarse() && last.isAmongFew() ? PROVEN : TO_BE_LIVE - toForetell * PER_PLOT);
     }
 
+    /** Call it once a plot has moved a flight on. One that stalls it was not its own, and no rule for flights would now hold the track. */
+    public static void doubtIfStalled(Track track, double beforeMps, long awakeMs) {
+        if (!track.isFlying() && track.speedMps() < beforeMps / 2 && track.isOnScreen() && !track.hasIdentity()) {
+            track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, awakeMs + STALLED_MS);
+        }
+    }
+
     public static boolean doubts(Track track) {
         return applies(track) && track.foresight != Track.UNTRIED && track.foresight < TO_BE_LIVE;
     }
@@ -119,6 +128,10 @@ public final class Foresight {
      * out. Its aircraft may be miles off, under another track.
      */
     public static boolean coastsUntried(Track track, long nowMs) {
+        if (track.isLoneFix() && track.errMps > VAGUE_MPS) {
+            // One fix with no velocity gives no course at all.
+            return nowMs - track.timeMs > UNTRIED_MS;
+        }
         boolean isOnARun = track.sight.timeMs < track.timeMs;
         return applies(track)
                 && nowMs - track.timeMs > UNTRIED_MS

@@ -13,7 +13,7 @@ public final class HeightErrors {
     private static final float LARGEST_M = 20_000;
     private static final float ALTIMETER_M = 15;
     /** Heights of no stated error may have any datum, and the air's warmth puts barometric ones off by a share. */
-    private static final float UNSTATED_BIAS_SHARE = 0.012f;
+    private static final float UNSTATED_BIAS_SHARE = 0.016f;
     /** A sensor that measures heights is sure of low ones, whereas an altimeter follows the weather. */
     private static final float LOW_BIAS_M = 22;
 
@@ -69,7 +69,8 @@ public final class HeightErrors {
 
     /** From a plot's height, and that of the live track which has taken it. */
     public void learnScatter(Height measured, boolean isStated, Height expected) {
-        if (expected.hasSourceOf(measured)) {
+        // Until its error is learnt, a sensor that states none is no track's best source.
+        if (expected.hasSourceOf(measured) || !isStated) {
             (isStated ? understatement : unstatedM)
                     .step(square(measured.above(expected)) > MEDIAN_SQUARED * measured.varianceBeside(expected));
         }

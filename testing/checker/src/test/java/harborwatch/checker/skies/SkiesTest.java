@@ -45,6 +45,28 @@ class SkiesTest {
         assertThat(new SkyRun(1, false, Sort.OPEN).play(seed).liveTwice()).isEmpty();
     }
 
+    @ParameterizedTest(name = "{2}")
+    @CsvSource({
+        "MIXED,1,a spent run finds clutter",
+        "MIXED,317,a spent run finds clutter",
+        "MIXED,234,a false plot stalls a flight",
+        "VARIED,267,one fix has no velocity",
+        "VARIED,305,a track takes its height from clutter",
+        "VARIED,310,a named track takes its height from clutter"
+    })
+    void norOneThatRestsOnASingleReport(Sort sort, long seed, String how) {
+        assertThat(new SkyRun(1, false, sort).play(seed).liveTwice()).as(how).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} trackers, takeover: {1}")
+    @CsvSource({"1,false,6", "6,true,3"})
+    void aircraftAreLiveOnceWhateverTheirSensorsState(int trackers, boolean hasTakeover, int skies) {
+        SkyScore score = new SkyRun(trackers, hasTakeover, Sort.VARIED).play(1, skies, THREADS);
+
+        assertThat(score.liveTwice()).isEmpty();
+        assertThat(score.liveShare()).as("%s", score).isGreaterThan(0.97);
+    }
+
     @KnownBug("stray-flight-lives-on-clutter")
     @ParameterizedTest
     @ValueSource(longs = {913_008, 1_300_009})
