@@ -1,5 +1,9 @@
 package harborwatch.simulator.sensor;
 
+import harborwatch.model.Kind;
+import harborwatch.simulator.world.Profile;
+import harborwatch.simulator.world.Craft;
+import java.util.SplittableRandom;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Quirks;
@@ -35,6 +39,18 @@ final class Feed {
         /** How many times as often as usual the sensors report. */
         double surgeAt(long timeMs) {
             return scenario.sensors().surgeAt(timeMs - startMs);
+        }
+
+        /** A stream for one sensor or craft alone, so that what is drawn from it leaves all other reports as they are. */
+        RandomGenerator streamOf(int key) {
+            return new SplittableRandom((scenario.seed() * 1_000_003 + scenario.coast() << 32) + key).split();
+        }
+
+        /** Only with real effects do flights climb. */
+        double heightM(Craft craft, long timeMs) {
+            return scenario.hasRealEffects() && craft.kind() != Kind.VESSEL
+                    ? Profile.draw(craft.altM(), streamOf(~craft.id())).heightAt(timeMs - startMs)
+                    : craft.altM();
         }
 
         boolean suffers(Mishap mishap, long timeMs) {

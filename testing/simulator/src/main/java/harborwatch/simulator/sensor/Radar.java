@@ -1,5 +1,6 @@
 package harborwatch.simulator.sensor;
 
+import org.jspecify.annotations.Nullable;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
@@ -19,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** A rotating two-dimensional radar. It sends its plots a sector at a time, and knows neither height nor kind. */
+/** A rotating radar. It sends its plots a sector at a time. Only with real effects do some have {@link Extras}. */
 final class Radar implements Sensor {
     private static final double SURFACE_RANGE_M = 18_500;
     private static final double AIR_RANGE_M = 28_000;
@@ -39,6 +40,7 @@ final class Radar implements Sensor {
     private static final double SQUALL_SIDE_M = 4_000;
     private static final double SQUALL_NEAR_Y = 2_000;
     private static final double RAIN_PER_M2 = 1.8e-4;
+    private static final double HEIGHT_SHARE = 0.3;
 
     private final Feed.Context context;
     private final boolean isMiddle;
@@ -50,6 +52,7 @@ final class Radar implements Sensor {
     private final double usualPeriodMs;
     private final Point firstSite;
     private final Mounting mounting;
+    private final @Nullable Extras extras;
     private final double bearingErrorRad;
     private final double rangeBiasM;
     private final double bearingBiasRad;
@@ -93,6 +96,7 @@ final class Radar implements Sensor {
         plane = context.plane();
         random = context.random();
         mounting = context.scenario().hasRealEffects() ? Mounting.draw(random) : Mounting.USUAL;
+        extras = context.scenario().hasRealEffects() ? new Extras(context.streamOf(name.hashCode()), HEIGHT_SHARE) : null;
         feed = new Feed(name, random.nextDouble() < quirks.shuffledShare(), context);
         usualPeriodMs = USUAL_PERIOD_MS
                 * mounting.slowness()
@@ -184,7 +188,7 @@ final class Radar implements Sensor {
         if (random.nextDouble() < shore.nextDouble(0.05, 0.4)) {
             double x = ship.craft.xAt(ship.timeMs) + awayM * Math.sin(angle) + RANGE_ERROR_M * random.nextGaussian();
             double y = ship.craft.yAt(ship.timeMs) + awayM * Math.cos(angle) + RANGE_ERROR_M * random.nextGaussian();
-            describe(feed.report(ship.timeMs, x, y, Truth.NOBODY, Double.NaN), ship.range, x, y);
+            describe(feed.report(ship.timeMs, x, y, Truth.NOBODY, Double.NaN), ship.range, x, y, null);
         }
     }
 
@@ -215,7 +219,7 @@ final class Radar implements Sensor {
             double y = site.y() + range * Math.cos(bearing);
             double dx = x - echo.craft.xAt(echo.timeMs);
             double dy = y - echo.craft.yAt(echo.timeMs);
-            describe(feed.report(echo.timeMs, x, y, echo.craft.id(), Math.sqrt(dx * dx + dy * dy)), range, x, y);
+            describe(feed.report(echo.timeMs, x, y, echo.craft.id(), Math.sqrt(dx * dx + dy * dy)), range, x, y, echo);
             if (random.nextDouble() < clutterShare) {
                 falsePlot(echo.bearingAtStart);
             }
@@ -236,7 +240,7 @@ final class Radar implements Sensor {
             double bearing = Math.atan2(site.x() - x, site.y() - y) + Math.PI;
             if ((int) (bearing / TURN_RAD * sectors.size()) == sector) {
                 double range = Math.hypot(x - site.x(), y - site.y());
-                describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y);
+                describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y, null);
             }
         }
     }
@@ -269,7 +273,7 @@ final class Radar implements Sensor {
         double x = site.x() + range * Math.sin(bearing);
         double y = site.y() + range * Math.cos(bearing);
         if (y > Coast.NEAR_SIDE_Y && y < Coast.FAR_SIDE_Y) {
-            describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y);
+            describe(feed.report(beamTime(bearing), x, y, Truth.NOBODY, Double.NaN), range, x, y, null);
         }
     }
 
@@ -277,8 +281,14 @@ final class Radar implements Sensor {
         return (long) (scanStartMs + periodMs * bearing / TURN_RAD);
     }
 
-    private void describe(int row, double range, double x, double y) {
+    private void describe(int row, double range, double x, double y, @Nullable Echo echo) {
         Observations rows = feed.rows();
+        if (extras != null && echo == null) {
+            extras.addToClutter(rows, row, false);
+        } else if (extras != null && echo != null) {
+            Point velocity = echo.craft.velocityAt(echo.timeMs);
+            extras.addTo(rows, row, echo.craft.kind(), context.heightM(echo.craft, echo.timeMs), Math.hypot(velocity.x(), velocity.y()), plane.bearingDeg(x, y, velocity.x(), velocity.y()));
+        }
         rows.scan[row] = numbersScans ? scan : Observations.NO_SCAN;
         if (feed.statesErrors()) {
             double acrossM = range * bearingErrorRad;

@@ -26,8 +26,6 @@ final class Transponders implements Sensor {
     private static final long SEND_EVERY_MS = 100;
     private static final double RANGE_M = 24_000;
     private static final double RECEPTION = 0.92;
-    private static final double FIX_ERROR_M = 5;
-    private static final float ALTITUDE_ERROR_M = 15;
 
     private static final long[] RELAY_DELAYS_MS = {Mishap.START_MS, 120_000};
     private static final int FACTORY_IDENTITY_ONE_IN = 20;
@@ -87,7 +85,7 @@ final class Transponders implements Sensor {
         stations = scenario.hasRealEffects() ? List.of(new Feed("station", false, context)) : List.of();
         carriers = fleet.stream().filter(this::carriesTransponder).toArray(Craft[]::new);
         habits = Arrays.stream(carriers)
-                .map(craft -> scenario.hasRealEffects() ? Habits.draw(craft, random) : Habits.NONE)
+                .map(craft -> scenario.hasRealEffects() ? Habits.draw(craft, random, context.streamOf(craft.id())) : Habits.NONE)
                 .toArray(Habits[]::new);
         nextFixMs = new long[carriers.length];
         namesake = new int[carriers.length];
@@ -210,8 +208,8 @@ final class Transponders implements Sensor {
 
     private Fix fix(Craft craft, Habits own, long timeMs) {
         boolean wild = random.nextDouble() < scenario.quirks().wildFixShare();
-        double dx = FIX_ERROR_M * random.nextGaussian();
-        double dy = FIX_ERROR_M * random.nextGaussian();
+        double dx = own.errorM() * random.nextGaussian();
+        double dy = own.errorM() * random.nextGaussian();
         double errorM = Math.sqrt(dx * dx + dy * dy);
         double stretch = wild ? random.nextDouble(500, 5_000) / errorM : 1;
         double bowX = Math.sin(craft.headingAt(timeMs));
@@ -227,7 +225,7 @@ final class Transponders implements Sensor {
         sent = failing == null || wild ? sent : failing.spoil(sent, timeMs);
         boolean isFalse = wild || (failing != null && failing.misplacesAt(timeMs));
         float speedMps = Math.round(sent.speedMps() * 10) / 10f;
-        float altM = (float) Math.rint(craft.altM() + ALTITUDE_ERROR_M * random.nextGaussian());
+        float altM = own.altimetry().measure(context.heightM(craft, timeMs), random.nextGaussian());
         return new Fix(
                 timeMs,
                 sent.x(),
@@ -258,7 +256,7 @@ final class Transponders implements Sensor {
     private int report(Feed feed, long timeMs, Message message) {
         Fix fix = message.fix;
         int row = feed.report(timeMs, fix.x(), fix.y(), message.object, fix.errorM());
-        feed.stateError(row, FIX_ERROR_M);
+        feed.stateError(row, fix.habits.errorM());
         describe(feed.rows(), row, message.kind, message.namedAfter, fix);
         if (scenario.hasRealEffects()) {
             fix.habits.spoil(feed.rows(), row, fix.headingDeg, fix.isAtAnchor);
@@ -277,8 +275,7 @@ final class Transponders implements Sensor {
             case VESSEL, UNKNOWN -> rows.identity[row] = Identities.vessel(scenario, namedAfter);
         }
         if (kind != Kind.VESSEL) {
-            rows.altM[row] = fix.altM();
-            rows.errAltM[row] = ALTITUDE_ERROR_M;
+            fix.habits.altimetry().state(rows, row, fix.altM());
         }
     }
 }
