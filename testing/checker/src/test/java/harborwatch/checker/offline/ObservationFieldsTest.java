@@ -112,7 +112,8 @@ class ObservationFieldsTest {
     @Test
     void everyFieldIsListedHere() throws ClassNotFoundException {
         assertThat(Arrays.toString(Field.values()))
-                .isEqualTo(Arrays.toString(Class.forName("harborwatch.model.ObservationField").getEnumConstants()));
+                .isEqualTo(Arrays.toString(
+                        Class.forName("harborwatch.model.ObservationField").getEnumConstants()));
     }
 
     @ParameterizedTest
@@ -132,7 +133,9 @@ class ObservationFieldsTest {
 
     /** A signal's age is for the alerts, and a bearing's error for the console. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"SIGNAL_AGE_MS", "ERR_DEG"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"SIGNAL_AGE_MS", "ERR_DEG"})
     void theTrackerUsesIt(Field field) {
         assertThat(track(field::alter)).isNotEqualTo(AS_SENT);
     }
@@ -195,6 +198,7 @@ class ObservationFieldsTest {
                 hasher.putBytes(rows.trackerState(row).getRest());
             }
         }
-        IntStream.range(0, step.lineage().size()).forEach(entry -> hasher.putLong(step.lineage().seq(entry)));
+        IntStream.range(0, step.lineage().size())
+                .forEach(entry -> hasher.putLong(step.lineage().seq(entry)));
     }
 }

@@ -1,14 +1,14 @@
 package harborwatch.simulator.sensor;
 
 import harborwatch.model.Kind;
-import harborwatch.simulator.world.Profile;
-import harborwatch.simulator.world.Craft;
-import java.util.SplittableRandom;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
 import harborwatch.simulator.scenario.Quirks;
 import harborwatch.simulator.scenario.Scenario;
+import harborwatch.simulator.world.Craft;
 import harborwatch.simulator.world.Plane;
+import harborwatch.simulator.world.Profile;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 

@@ -33,7 +33,21 @@ record Habits(
         boolean statesKind,
         NavStatus statusAtRest,
         NavStatus statusUnderWay) {
-    static final Habits NONE = new Habits(false, 0, Outline.NONE, false, true, true, 1, false, false, 5, new Altimetry(15, 15, 0, 0, 1), true, NavStatus.AT_ANCHOR, NavStatus.UNDER_WAY);
+    static final Habits NONE = new Habits(
+            false,
+            0,
+            Outline.NONE,
+            false,
+            true,
+            true,
+            1,
+            false,
+            false,
+            5,
+            new Altimetry(15, 15, 0, 0, 1),
+            true,
+            NavStatus.AT_ANCHOR,
+            NavStatus.UNDER_WAY);
 
     private static final double LONGEST_CLASS_B_M = 25;
     private static final double[] WRONG_FACTORS = {3600 / 1852.0, -1, 0};

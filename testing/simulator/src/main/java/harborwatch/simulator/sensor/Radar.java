@@ -1,6 +1,5 @@
 package harborwatch.simulator.sensor;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Mishap;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A rotating radar. It sends its plots a sector at a time. Only with real effects do some have {@link Extras}. */
 final class Radar implements Sensor {
@@ -96,7 +96,9 @@ final class Radar implements Sensor {
         plane = context.plane();
         random = context.random();
         mounting = context.scenario().hasRealEffects() ? Mounting.draw(random) : Mounting.USUAL;
-        extras = context.scenario().hasRealEffects() ? new Extras(context.streamOf(name.hashCode()), HEIGHT_SHARE) : null;
+        extras = context.scenario().hasRealEffects()
+                ? new Extras(context.streamOf(name.hashCode()), HEIGHT_SHARE)
+                : null;
         feed = new Feed(name, random.nextDouble() < quirks.shuffledShare(), context);
         usualPeriodMs = USUAL_PERIOD_MS
                 * mounting.slowness()
@@ -287,7 +289,13 @@ final class Radar implements Sensor {
             extras.addToClutter(rows, row, false);
         } else if (extras != null && echo != null) {
             Point velocity = echo.craft.velocityAt(echo.timeMs);
-            extras.addTo(rows, row, echo.craft.kind(), context.heightM(echo.craft, echo.timeMs), Math.hypot(velocity.x(), velocity.y()), plane.bearingDeg(x, y, velocity.x(), velocity.y()));
+            extras.addTo(
+                    rows,
+                    row,
+                    echo.craft.kind(),
+                    context.heightM(echo.craft, echo.timeMs),
+                    Math.hypot(velocity.x(), velocity.y()),
+                    plane.bearingDeg(x, y, velocity.x(), velocity.y()));
         }
         rows.scan[row] = numbersScans ? scan : Observations.NO_SCAN;
         if (feed.statesErrors()) {

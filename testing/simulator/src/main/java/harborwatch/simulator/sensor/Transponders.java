@@ -85,7 +85,9 @@ final class Transponders implements Sensor {
         stations = scenario.hasRealEffects() ? List.of(new Feed("station", false, context)) : List.of();
         carriers = fleet.stream().filter(this::carriesTransponder).toArray(Craft[]::new);
         habits = Arrays.stream(carriers)
-                .map(craft -> scenario.hasRealEffects() ? Habits.draw(craft, random, context.streamOf(craft.id())) : Habits.NONE)
+                .map(craft -> scenario.hasRealEffects()
+                        ? Habits.draw(craft, random, context.streamOf(craft.id()))
+                        : Habits.NONE)
                 .toArray(Habits[]::new);
         nextFixMs = new long[carriers.length];
         namesake = new int[carriers.length];
