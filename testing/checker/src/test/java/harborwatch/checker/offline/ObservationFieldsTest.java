@@ -39,7 +39,7 @@ class ObservationFieldsTest {
     private static final List<String> TRACKED = Stream.concat(
                     coast(100, 15).stream(),
                     IntStream.rangeClosed(1, 3).boxed().flatMap(seed -> sky(seed, 150, 15).stream()))
-            .sorted(Comparator.comparing(line -> Long.parseLong(Field.TIME.valueIn(line))))
+            .sorted(Comparator.comparingLong(line -> Long.parseLong(Field.TIME.valueIn(line))))
             .toList();
     private static final HashCode AS_SENT = track(line -> line);
 

@@ -43,7 +43,7 @@ final class Feed {
 
         /** A stream for one sensor or craft alone, so that what is drawn from it leaves all other reports as they are. */
         RandomGenerator streamOf(int key) {
-            return new SplittableRandom((scenario.seed() * 1_000_003 + scenario.coast() << 32) + key).split();
+            return new SplittableRandom(((scenario.seed() * 1_000_003 + scenario.coast()) << 32) + key).split();
         }
 
         /** Only with real effects do flights climb. */
