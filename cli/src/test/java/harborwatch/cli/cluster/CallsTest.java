@@ -255,6 +255,7 @@ final class CallsTest {
         assertThat(new String(client.get("/v1/observations?identity=" + ship), UTF_8))
                 .contains("\"sensor\":\"sat\"", "\"seq\":" + (seq - 1) + ",")
                 .doesNotContain(ship);
+        assertThat(get("/v1/history?identity=a&identity=" + ship).toString()).contains(track);
     }
 
     @Test
@@ -288,9 +289,14 @@ final class CallsTest {
     @Test
     void aParameterThatWouldBePassedOverIsRefused() {
         Map.of(
-                        "/v1/observations?identiy=a", "unknown parameter",
-                        "/v1/tracks/1f?form=0", "takes only from, to",
-                        "/v1/emergencies?bbox=1,1,2,2", "takes none")
+                        "/v1/observations?identiy=a",
+                        "unknown parameter",
+                        "/v1/tracks/1f?form=0",
+                        "takes only from, to",
+                        "/v1/emergencies?bbox=1,1,2,2",
+                        "takes none",
+                        "/v1/observations?sensor=a&sensor=b",
+                        "sensor is given more than once")
                 .forEach((path, words) ->
                         assertThatThrownBy(() -> client.get(path)).hasMessageContaining(words));
     }

@@ -8,6 +8,7 @@ import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SpareTime;
+import harborwatch.model.TypedIdentity;
 import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.log.KeyValueStore;
@@ -253,7 +254,8 @@ public final class History implements AutoCloseable {
         /** Those that are looked up in every quarter of an hour that is kept. */
         public List<String> identities() {
             return Stream.concat(
-                            new SearchText(text).asIdentities().stream(),
+                            new SearchText(text)
+                                    .asIdentities().stream().flatMap(one -> TypedIdentity.spellings(one).stream()),
                             named.keySet().stream().limit(NAMES_LOOKED_UP))
                     .distinct()
                     .toList();

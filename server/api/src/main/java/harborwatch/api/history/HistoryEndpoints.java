@@ -12,6 +12,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TypedIdentity;
 import harborwatch.picture.Picture;
 import harborwatch.services.ApiException;
 import harborwatch.services.incidents.Closures;
@@ -121,7 +122,10 @@ public final class HistoryEndpoints implements Endpoints {
         if (identities.size() > MAX_IDENTITIES) {
             throw new ApiException(400, "that is too many identities for one request");
         }
-        return identities;
+        return identities.stream()
+                .flatMap(one -> TypedIdentity.spellings(one).stream())
+                .distinct()
+                .toList();
     }
 
     /** One object's past may be asked for whole. */

@@ -48,7 +48,8 @@ public final class QueryParameters {
         Map<String, String> known = typesFor(request);
         return request.queryParams().names().stream()
                 .filter(name -> !known.containsValue("object") && !"array".equals(known.get(name)))
-                .filter(name -> !known.containsKey(name))
+                .filter(name -> !known.containsKey(name)
+                        || request.queryParams().getAll(name).size() > 1)
                 .toList();
     }
 

@@ -297,7 +297,9 @@ paths:
               schema:
                 type: object
                 required: [outcomes]
-                properties: {outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, undated, forbidden, muted]}}}
+                properties:
+                  outcomes: {type: array, items: {type: string, enum: [placed, listed, over, ambiguous, full, undated, forbidden, muted]}}
+                  unknown_keys: {type: array, maxItems: 20, items: {type: string}, description: Keys that have no effect. Absent if there are none.}
         default: {$ref: '#/components/responses/Error'}
 components:
   schemas:

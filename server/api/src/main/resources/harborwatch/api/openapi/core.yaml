@@ -5,7 +5,9 @@ info:
   description: >-
     Any node answers any request. Times are milliseconds since 1970 UTC, and positions are WGS 84 degrees. Clients
     must ignore fields that they do not know.
-    A request that orders something, such as a token, a correction or a drain, gets 400 for any unknown key or parameter.
+    A request that orders something, such as a token, a correction or a drain, gets 400 for any unknown key.
+    A sender's data is saved all the same, and the reply names them in `unknown_keys`. Any other request gets 400 for a parameter
+    that it does not take.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 paths:
   /v1/observations:
@@ -64,6 +66,7 @@ paths:
                 required: [saved, refused]
                 properties:
                   saved: {type: integer}
+                  unknown_keys: {type: array, maxItems: 20, items: {type: string}, description: Keys that have no effect. Absent if there are none.}
                   refused:
                     type: array
                     items:
@@ -143,7 +146,7 @@ paths:
         track is played back from an earlier minute.
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
-        - {name: identity, in: query, description: Only the points that had it. May be repeated., schema: {type: string}}
+        - {name: identity, in: query, description: Only the points that had it. May be repeated., schema: {type: array, items: {type: string}}}
         - {name: name, in: query, description: 'The same, for the identities with this name or callsign.', schema: {type: string}}
         - {name: from, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}
         - {name: to, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}

@@ -13,7 +13,7 @@ paths:
         - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
         - {name: version, in: query, description: 'Of the binary form. 2 is about a quarter of the size, and 3 adds `heard`, `seen` and `parted`.', schema: {type: integer, minimum: 1, maximum: 3, default: 1}}
         - {name: lineage, in: query, description: Adds `applied`., schema: {type: boolean, default: false}}
-        - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', schema: {type: string}}
+        - {name: shards, in: query, description: 'Only these shards, as in `1,4`.', explode: false, schema: {type: array, items: {type: integer}}}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
         - name: compress
           in: query
@@ -116,7 +116,7 @@ paths:
                 action: {type: string, enum: [merge, end, identify, undo]}
                 track: {type: string}
                 into: {type: string, description: For merge. The track that survives.}
-                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null clears it. Nine digits alone are an MMSI.}
+                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null takes a correction back or else hides what the track sends. Nine digits alone are an MMSI.}
       responses:
         '200':
           description: The correction is durable, and the picture shows it. It is kept as this observation.

@@ -58,6 +58,18 @@ class NameWriterTest {
     private final Node other = new Node();
 
     @Test
+    void aNameThatWasStoredUnderAnotherSpellingIsFoundUntilItIsReplaced() {
+        one.put(NORTH, new Name("MMSI:000000001", "ARGO", "SVQ", Hull.UNKNOWN, Voyage.UNKNOWN))
+                .join();
+        assertThat(one.directory.find(Identity.mmsi(1))).extracting(Name::name).isEqualTo("ARGO");
+
+        one.put(NORTH, new Name(identity(1), "THETIS", null, Hull.UNKNOWN, Voyage.UNKNOWN))
+                .join();
+        assertThat(one.directory.find(Identity.mmsi(1)))
+                .isEqualTo(new Name(identity(1), "THETIS", "SVQ", Hull.UNKNOWN, Voyage.UNKNOWN));
+    }
+
+    @Test
     void aRepeatedNumberDoesNotOutdateALateDestination() {
         var numbered = new Name(identity(1), "ARGO", null, Hull.UNKNOWN, new Voyage(9_074_729, 0, "", ""));
         var bound = new Name(identity(1), "ARGO", null, Hull.UNKNOWN, new Voyage(9_074_729, 0, "", "VOLOS"));
