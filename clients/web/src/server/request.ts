@@ -8,8 +8,6 @@ export class Refusal extends Error {
   }
 }
 
-export const NOT_UPGRADED = 'This cannot be changed until the nodes have been upgraded.';
-
 export function request(
   url: string,
   token: string,
@@ -20,13 +18,6 @@ export function request(
 ): Promise<Response> {
   return send(url, token, { signal, method, headers, body: posted && JSON.stringify(posted) });
 }
-
-/** For a write with a condition. A node of 0.12.0 would ignore that, but refuses the parameter, and is passed over. */
-export const requestIf: typeof request = (url, ...rest) =>
-  request(`${url}?conditional=true`, ...rest).catch((error: unknown) => {
-    const isOld = error instanceof Refusal && error.message.startsWith('unknown parameter "conditional"');
-    throw isOld ? new Error(NOT_UPGRADED) : error;
-  });
 
 /**
  * For a reply that never ends. A browser has six connections to a node for all its windows, so six views would hold up

@@ -1,6 +1,6 @@
 /** Requests that an officer makes once, and what the page says of them. */
 import { signal, type Signal } from '@preact/signals';
-import { NOT_UPGRADED, request, requestAny, requestIf } from '../server/request';
+import { request, requestAny } from '../server/request';
 import { cluster } from './remote';
 import { token } from './session';
 import { status } from './store';
@@ -33,11 +33,9 @@ export const IF_NEW: Condition = { 'If-None-Match': '*' };
 /** Reads something that will be changed and saved whole. */
 export async function askForCopy<T>(path: string): Promise<{ copy: T; ifUnchanged: Condition }> {
   const asker = token.peek();
-  const response = await requestAny(nodesInOrder(), async (node) => {
-    const reply = await request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS));
-    if (!reply.headers.has('ETag')) throw new Error(NOT_UPGRADED);
-    return reply;
-  });
+  const response = await requestAny(nodesInOrder(), (node) =>
+    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS)),
+  );
   return { copy: (await response.json()) as T, ifUnchanged: { 'If-Match': response.headers.get('ETag') ?? '' } };
 }
 
@@ -49,7 +47,7 @@ export async function tellAny(...change: Parameters<typeof sendAny>): Promise<vo
 export function sendAny(method: string, path: string, posted?: object, condition?: Condition): Promise<Response> {
   const asker = token.peek();
   return requestAny(nodesInOrder(), (node) =>
-    (condition ? requestIf : request)(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
+    request(node + path, asker, AbortSignal.timeout(TIMEOUT_MS), posted, method, condition),
   );
 }
 

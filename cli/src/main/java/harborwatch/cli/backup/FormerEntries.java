@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupTable;
-import harborwatch.client.RefusedException;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.Edits;
@@ -101,12 +100,7 @@ record FormerEntries(
     private void closeTheDropped(Map<String, String> held, Map<String, String> now)
             throws IOException, InterruptedException {
         for (BackupItem item : DroppedAlerts.itemsFor(held, now)) {
-            try {
-                held.putAll(tableOf(Stream.of(source.read(item, 0)).filter(part -> part.length > 0)));
-            } catch (RefusedException _) {
-                // A node of 0.12.0 cannot say, so they stay open until another is asked.
-                return;
-            }
+            held.putAll(tableOf(Stream.of(source.read(item, 0)).filter(part -> part.length > 0)));
         }
     }
 

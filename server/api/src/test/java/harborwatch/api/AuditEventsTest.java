@@ -7,7 +7,6 @@ import harborwatch.api.audit.AuditLog;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Turns;
-import harborwatch.model.Levels;
 import harborwatch.services.Json;
 import harborwatch.services.audit.AuditStore;
 import harborwatch.services.fakes.FakeDisks;
@@ -160,7 +159,6 @@ final class AuditEventsTest {
                                 controller,
                                 Optional.empty(),
                                 FakeDisks.ofOneNode(controller),
-                                () -> Levels.THIRD,
                                 Optional::empty,
                                 InstantSource.system()),
                         new FakeSpool(),

@@ -38,7 +38,6 @@ final class LatePositionsTest {
                 return CompletableFuture.completedFuture(List.of());
             },
             _ -> false,
-            () -> true,
             InstantSource.system());
 
     @Test

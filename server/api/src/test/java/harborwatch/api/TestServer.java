@@ -87,7 +87,7 @@ public final class TestServer implements AutoCloseable {
                         limits,
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
-                new TokenEndpoints(tokens, () -> true, InstantSource.system(), () -> node.knowsTime),
+                new TokenEndpoints(tokens, InstantSource.system(), () -> node.knowsTime),
                 new MonitoringEndpoints(metrics, () -> whyNotReady, () -> 2_500),
                 routes -> routes.subscription(
                         "/v1/stream",

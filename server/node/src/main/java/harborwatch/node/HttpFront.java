@@ -47,7 +47,6 @@ import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.history.Archiver;
 import harborwatch.history.History;
-import harborwatch.model.Levels;
 import harborwatch.model.alert.Alert;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
@@ -144,15 +143,14 @@ final class HttpFront implements AutoCloseable {
         this.cluster = cluster;
         this.foundingToken = foundingToken;
         tokens = new Tokens(foundingToken, contact, clock);
-        BooleanSupplier isFinalized = data.rules()::areAllowed;
 
         var sessions = new Sessions(cluster.controller(), tokens, clock);
         sessionReview = new SessionReview(
                 sessions, tokens, new SpoolFolder(config.data().resolve("unsaved-sessions")), clock, metrics);
-        var ledger = new SensorLedger(limits.sensors(), () -> cluster.upgrade().level(), clock);
+        var ledger = new SensorLedger(limits.sensors(), clock);
         Supplier<List<Integer>> nodeIds =
                 () -> List.copyOf(cluster.topology().members().keySet());
-        var bearings = new RecentBearings(cluster.peers(), nodeIds, isFinalized, clock);
+        var bearings = new RecentBearings(cluster.peers(), nodeIds, clock);
         var lastKnown = new LastKnown(cluster.controller(), clock);
         sensors = new SensorEndpoints(
                 ledger,
@@ -185,7 +183,6 @@ final class HttpFront implements AutoCloseable {
                 cluster.controller(),
                 data.history().archiver().map(Archiver::auditEvents),
                 overflow,
-                () -> cluster.upgrade().level(),
                 archive::holds,
                 clock);
         auditLog = new AuditLog(auditEvents, new SpoolFolder(config.data().resolve("unsaved-deeds")), clock);
@@ -210,7 +207,6 @@ final class HttpFront implements AutoCloseable {
                         lastKnown,
                         desk,
                         ledger::isMuted,
-                        isFinalized,
                         clock),
                 new LastKnownEndpoint(lastKnown, data.picture()::tracksWithUnconfirmed, data.names()),
                 new PictureEndpoints(data.picture()),
@@ -267,8 +263,8 @@ final class HttpFront implements AutoCloseable {
                 new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster, overflow::doWithout),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
-                new TokenEndpoints(tokens, isFinalized, clock, cluster::knowsTime),
-                new SignInEndpoints(sessions, isFinalized, sectors::leaveAll),
+                new TokenEndpoints(tokens, clock, cluster::knowsTime),
+                new SignInEndpoints(sessions, sectors::leaveAll),
                 auditLog,
                 pauses,
                 new MonitoringEndpoints(
@@ -297,11 +293,7 @@ final class HttpFront implements AutoCloseable {
             var _ = webhooks.send(lowerNodesUp());
         });
         vertx.setPeriodic(SessionReview.EVERY_MS, _ -> {
-            long rank = lowerNodesUp();
-            // A node of 0.12.0 makes no claims, so it must not be helped.
-            if (rank == 0 || cluster.upgrade().level() >= Levels.THIRD) {
-                var _ = sessionReview.run(rank);
-            }
+            var _ = sessionReview.run(lowerNodesUp());
         });
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> archive.review(lowerNodesUp() == 0));
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> {

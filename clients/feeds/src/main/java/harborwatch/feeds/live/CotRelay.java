@@ -112,15 +112,7 @@ public final class CotRelay {
 
     private static InputStream open(HarborClient client, String path, String casualties, Duration patience)
             throws IOException {
-        if (!casualties.isEmpty()) {
-            try {
-                return client.open(path + "&casualties=" + casualties, patience);
-            } catch (RefusedException e) {
-                // During an upgrade, a node of 0.12.0 does not know the parameter. The alerts then stand.
-                log.warn("casualties-refused detail=\"{}\"", e.getMessage());
-            }
-        }
-        return client.open(path, patience);
+        return client.open(casualties.isEmpty() ? path : path + "&casualties=" + casualties, patience);
     }
 
     /** The tracks to name on the next connection. */

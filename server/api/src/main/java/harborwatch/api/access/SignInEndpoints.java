@@ -20,7 +20,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,16 +68,12 @@ public final class SignInEndpoints implements Endpoints {
     }
 
     private final Sessions sessions;
-    private final BooleanSupplier isAllowed;
     private final Function<Grant, CompletableFuture<Void>> leaveSectors;
     private final SignInRoom signIns = new SignInRoom();
 
-    /** {@code isAllowed} is whether all nodes can read a session's token. */
-    public SignInEndpoints(
-            Sessions sessions, BooleanSupplier isAllowed, Function<Grant, CompletableFuture<Void>> leaveSectors) {
+    public SignInEndpoints(Sessions sessions, Function<Grant, CompletableFuture<Void>> leaveSectors) {
         this.leaveSectors = leaveSectors;
         this.sessions = sessions;
-        this.isAllowed = isAllowed;
     }
 
     @Override
@@ -113,9 +108,6 @@ public final class SignInEndpoints implements Endpoints {
     }
 
     private void setProvider(RoutingContext request) {
-        if (!isAllowed.getAsBoolean()) {
-            throw new ApiException(409, "sign-in needs the upgrade to be finalized");
-        }
         JsonNode body = Params.order(
                 request,
                 "issuer",

@@ -62,14 +62,11 @@ public final class TokenEndpoints implements Endpoints {
             @JsonUnwrapped Shown token, @JsonUnwrapped Confirmation confirmation) {}
 
     private final Tokens tokens;
-    private final BooleanSupplier hasPartners;
     private final InstantSource clock;
     private final BooleanSupplier knowsTime;
 
-    /** {@code hasPartners} is whether all nodes know that role. */
-    public TokenEndpoints(Tokens tokens, BooleanSupplier hasPartners, InstantSource clock, BooleanSupplier knowsTime) {
+    public TokenEndpoints(Tokens tokens, InstantSource clock, BooleanSupplier knowsTime) {
         this.knowsTime = knowsTime;
-        this.hasPartners = hasPartners;
         this.tokens = tokens;
         this.clock = clock;
     }
@@ -104,9 +101,6 @@ public final class TokenEndpoints implements Endpoints {
     private void issue(RoutingContext request) {
         JsonNode body = Params.order(request, "name", "role", "sensors", "area", "expires_in_s");
         Role role = Role.parse(text(body.path("role"), "role"));
-        if (role == Role.PARTNER && !hasPartners.getAsBoolean()) {
-            throw new ApiException(409, "a partner's token needs the upgrade to be finalized");
-        }
         String token = Tokens.mint();
         var grant = new Grant(
                 Tokens.hash(token),

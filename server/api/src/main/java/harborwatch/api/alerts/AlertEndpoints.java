@@ -251,7 +251,6 @@ public final class AlertEndpoints implements Endpoints {
                 throw new ApiException(
                         409, "the alert has all the notes that it can hold; write this one in the notes of its craft");
             case TOO_GRAVE -> throw new ApiException(409, "an emergency cannot be shelved");
-            case NOT_YET -> throw new ApiException(409, "this needs the upgrade to be finalized");
             default -> throw unknown();
         };
     }

@@ -108,18 +108,7 @@ public final class IngestEndpoints implements Endpoints {
 
     /** What shows bearings to screens. */
     public interface Bearings {
-        Bearings NONE = new Bearings() {
-            @Override
-            public boolean areAllowed() {
-                return false;
-            }
-
-            @Override
-            public void onSaved(Observations bearings) {}
-        };
-
-        /** Whether all nodes can read them. */
-        boolean areAllowed();
+        Bearings NONE = _ -> {};
 
         void onSaved(Observations bearings);
     }
@@ -475,9 +464,6 @@ public final class IngestEndpoints implements Endpoints {
             }
         }
         submission.dropRefused();
-        if (UntrackedReport.isAnyIn(submission.batch()) && !bearings.areAllowed()) {
-            submission.refuseBearings("bearing_deg is taken only once the upgrade is finalized");
-        }
     }
 
     private static boolean areShedTogether(Outcome.Refusal one, Outcome.Refusal next) {

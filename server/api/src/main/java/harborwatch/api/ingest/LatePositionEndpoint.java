@@ -35,7 +35,6 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -53,7 +52,6 @@ public record LatePositionEndpoint(
         LastKnown lastKnown,
         AlertDesk desk,
         Predicate<String> isMuted,
-        BooleanSupplier isAllowed,
         InstantSource clock)
         implements Endpoints {
     private static final int MOST_BYTES = 1 << 20;
@@ -65,9 +63,6 @@ public record LatePositionEndpoint(
     public void addTo(Routes routes) {
         var posts = new Permits(POSTS_AT_ONCE);
         routes.post("/v1/late-positions", Access.WRITE, MOST_BYTES, request -> {
-            if (!isAllowed.getAsBoolean()) {
-                throw new ApiException(409, "late positions are taken only once the upgrade is finalized");
-            }
             boolean isPartial = Params.flag(request, "partial");
             UnknownKeys unknown = Params.unknownKeys(request);
             Runnable release = posts.acquire(request);

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,7 +65,6 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
 
     private final Peers peers;
     private final Supplier<List<Integer>> nodeIds;
-    private final BooleanSupplier areAllowed;
     private final InstantSource clock;
     private final AtomicLong droppedUntil = new AtomicLong();
     private final Map<String, List<Bearing>> bySensor = CacheBuilder.newBuilder()
@@ -80,11 +78,9 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
             .build()
             .asMap();
 
-    public RecentBearings(
-            Peers peers, Supplier<List<Integer>> nodeIds, BooleanSupplier areAllowed, InstantSource clock) {
+    public RecentBearings(Peers peers, Supplier<List<Integer>> nodeIds, InstantSource clock) {
         this.peers = peers;
         this.nodeIds = nodeIds;
-        this.areAllowed = areAllowed;
         this.clock = clock;
     }
 
@@ -97,11 +93,6 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
                 request -> Replies.json(
                         request,
                         hasMore() ? Map.of("bearings", recent(), "more", true) : Map.of("bearings", recent())));
-    }
-
-    @Override
-    public boolean areAllowed() {
-        return areAllowed.getAsBoolean();
     }
 
     @Override

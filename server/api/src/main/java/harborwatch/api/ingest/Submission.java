@@ -86,11 +86,6 @@ final class Submission {
                 && batch.sensor[row].equals(batch.sensor[row - 1]);
     }
 
-    void refuseBearings(String detail) {
-        bearings().forEach(row -> refuse(row, row + 1, Verdict.INVALID, detail));
-        dropRefused();
-    }
-
     Observations savedBearings() {
         var saved = new Observations();
         bearings().filter(row -> !refusedRows.get(row)).forEach(row -> saved.add(batch, row));

@@ -171,9 +171,6 @@ public final class ZoneEndpoints implements Endpoints {
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
         Routes.checkBeforeChange(request);
-        if (!editions.areAllowed()) {
-            throw new ApiException(409, "zones and watch lists need the upgrade to be finalized");
-        }
         Map<String, String> table = registry.table(Tables.ORDERS);
         long added =
                 puts.keySet().stream().filter(key -> !table.containsKey(key)).count();

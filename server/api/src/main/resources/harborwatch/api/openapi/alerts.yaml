@@ -199,7 +199,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: If-Match, in: header, description: 'The `etag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -215,7 +215,7 @@ paths:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: If-Match, in: header, description: 'The `etag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}
         default: {$ref: '#/components/responses/Error'}

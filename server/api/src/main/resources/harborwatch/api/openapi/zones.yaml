@@ -58,7 +58,7 @@ paths:
       summary: Adds or replaces a zone. It is safe to repeat.
       parameters:
         - {name: zone, in: path, required: true, schema: {type: string, maxLength: 128}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
@@ -70,7 +70,7 @@ paths:
       summary: Removes a zone, and makes its alerts inactive. It is safe to repeat.
       parameters:
         - {name: zone, in: path, required: true, schema: {type: string}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
       responses:
         '200': {description: There is no such zone now., content: {application/json: {schema: {type: object}}}}
@@ -103,7 +103,7 @@ paths:
       summary: Adds or replaces a watch list. It is safe to repeat.
       parameters:
         - {name: list, in: path, required: true, schema: {type: string, maxLength: 128}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
@@ -115,7 +115,7 @@ paths:
       summary: Removes a watch list, and makes its alerts inactive. It is safe to repeat.
       parameters:
         - {name: list, in: path, required: true, schema: {type: string}}
-        - {name: conditional, in: query, description: 'Send it with a condition. A node of 0.12.0, which would ignore that, then answers 400.', schema: {type: boolean}}
+        - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
       responses:
         '200': {description: There is no such list now., content: {application/json: {schema: {type: object}}}}

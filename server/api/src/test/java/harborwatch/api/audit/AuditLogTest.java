@@ -9,7 +9,6 @@ import com.google.common.io.MoreFiles;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
-import harborwatch.model.Levels;
 import harborwatch.services.Json;
 import harborwatch.services.audit.AuditEvent;
 import harborwatch.services.audit.AuditStore;
@@ -313,7 +312,6 @@ final class AuditLogTest {
                 node,
                 Optional.ofNullable(shelf).map(it -> it.archiver().auditEvents()),
                 disks.on(1),
-                () -> Levels.THIRD,
                 () -> Optional.of(holds),
                 clock);
         log = new AuditLog(saved, spool, clock);

@@ -42,7 +42,7 @@ final class StatedLimitsTest {
 
     @Test
     void theBearingsOfFiveHundredSensorsAreAllKept() {
-        var bearings = new RecentBearings(new SensorWatchTest(), List::of, () -> true, InstantSource.system());
+        var bearings = new RecentBearings(new SensorWatchTest(), List::of, InstantSource.system());
 
         bearings.onSaved(rows(500, nowMs));
 

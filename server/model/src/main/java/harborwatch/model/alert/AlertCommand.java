@@ -3,7 +3,6 @@ package harborwatch.model.alert;
 import com.google.common.primitives.Bytes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.model.Sections;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,11 +16,6 @@ public sealed interface AlertCommand {
 
     /** One watch. */
     int LONGEST_SHELVING_S = 12 * 3_600;
-
-    /** The lowest level at which a cluster can take it. */
-    default int level() {
-        return Levels.FIRST;
-    }
 
     /**
      * A call, a cancellation or a mention that is not an observation.
@@ -58,55 +52,25 @@ public sealed interface AlertCommand {
         public Act(Action action, long alert, long version, String by, @Nullable String note) {
             this(action, alert, version, by, note, 0);
         }
-
-        @Override
-        public int level() {
-            return action == Action.SHELVE ? Levels.SECOND : Levels.FIRST;
-        }
     }
 
     /** All the sensors that are dead, each with when it was last heard. */
-    record DeadSensors(SortedMap<String, Long> lastHeardMs) implements AlertCommand {
-        @Override
-        public int level() {
-            return Levels.SECOND;
-        }
-    }
+    record DeadSensors(SortedMap<String, Long> lastHeardMs) implements AlertCommand {}
 
     /** What is wrong with the archive, if anything. */
-    record ArchiveTrouble(@Nullable String problem) implements AlertCommand {
-        @Override
-        public int level() {
-            return Levels.SECOND;
-        }
-    }
+    record ArchiveTrouble(@Nullable String problem) implements AlertCommand {}
 
     /** Has every shard judge by this edition of the rules, or a later one, from now on. */
-    record Heed(long edition) implements AlertCommand {
-        @Override
-        public int level() {
-            return Levels.SECOND;
-        }
-    }
+    record Heed(long edition) implements AlertCommand {}
 
     /** Reads a page of the alerts' cases, or of the cancellations and closes, for a backup. */
     record Recall(boolean ofEndings, long fromId) implements AlertCommand {
         /** In ids, each of which may have a row on every shard. */
         public static final int PAGE = 250;
-
-        @Override
-        public int level() {
-            return Levels.THIRD;
-        }
     }
 
     /** Gives every shard the cancellations and closes that were recalled, any number of payloads end to end. */
-    record Remember(byte[] endings) implements AlertCommand {
-        @Override
-        public int level() {
-            return Levels.THIRD;
-        }
-    }
+    record Remember(byte[] endings) implements AlertCommand {}
 
     /**
      * Puts back an alert of a backup, unless the cluster has it.
@@ -130,11 +94,6 @@ public sealed interface AlertCommand {
         public static Restore decode(byte[] bytes) {
             Sections sections = Sections.read("an alert", new ByteReader(bytes), Sections.FIRST_OPTIONAL - 1);
             return new Restore(AlertCodec.decode(bytes), sections.copy(CASE));
-        }
-
-        @Override
-        public int level() {
-            return alert.on() == Cause.DISTRESS && alert.shelved() == null ? Levels.FIRST : Levels.SECOND;
         }
     }
 

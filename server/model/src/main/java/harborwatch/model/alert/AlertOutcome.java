@@ -38,7 +38,7 @@ public record AlertOutcome(Result result, @Nullable Alert alert, List<Recalled> 
         FULL,
         /** An emergency cannot be shelved. */
         TOO_GRAVE,
-        /** The cluster's level is below the command's. */
+        /** Unused. It keeps the codes of those after it. */
         NOT_YET,
         /** The alert has been merged into another, which the officer has yet to see. Only a gateway says so. */
         MERGED

@@ -7,11 +7,9 @@ import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Recall;
 import harborwatch.model.alert.AlertCommand.Restore;
-import harborwatch.model.alert.AlertOutcome;
 import harborwatch.model.alert.Recalled;
 import harborwatch.picture.alerts.AlertSource;
 import harborwatch.picture.port.PictureException;
-import harborwatch.services.ApiException;
 import harborwatch.stream.gateway.AlertDesk;
 import java.util.Base64;
 import java.util.HashMap;
@@ -88,11 +86,7 @@ public record AlertBackup(AlertSource alerts, AlertDesk desk) {
                 .toList();
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<AlertCommand> some : Lists.partition(commands, RESTORED_AT_ONCE)) {
-            done = done.thenCompose(_ -> desk.submit(some)).thenAccept(outcomes -> {
-                if (outcomes.contains(AlertOutcome.of(AlertOutcome.Result.NOT_YET))) {
-                    throw new ApiException(409, "these alerts need the upgrade to be finalized");
-                }
-            });
+            done = done.thenCompose(_ -> desk.submit(some)).thenAccept(_ -> {});
         }
         return done;
     }

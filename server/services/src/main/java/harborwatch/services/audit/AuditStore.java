@@ -13,7 +13,6 @@ import harborwatch.control.registry.Table;
 import harborwatch.history.archive.AuditShelf;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.gaps.Period;
-import harborwatch.model.Levels;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.overflow.Bundle;
@@ -35,7 +34,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -90,7 +88,6 @@ public final class AuditStore {
     private final Registry registry;
     private final Optional<AuditShelf> archive;
     private final Overflow overflow;
-    private final IntSupplier level;
     private final Supplier<Optional<List<Extent>>> holds;
     private final InstantSource clock;
     private CompletableFuture<Void> lastShelving = CompletableFuture.allOf();
@@ -102,13 +99,11 @@ public final class AuditStore {
             Registry registry,
             Optional<AuditShelf> archive,
             Overflow overflow,
-            IntSupplier level,
             Supplier<Optional<List<Extent>>> holds,
             InstantSource clock) {
         this.registry = registry;
         this.archive = archive;
         this.overflow = overflow;
-        this.level = level;
         this.holds = holds;
         this.clock = clock;
     }
@@ -239,10 +234,6 @@ public final class AuditStore {
                             .addAll(rows);
                 });
         byPayer.forEach(this::spill);
-        if (level.getAsInt() < Levels.THIRD && !oldest.isEmpty()) {
-            // To 0.12.0 they are gone.
-            noteDropped(timeOf(oldest.lastKey()));
-        }
         remove(oldest);
     }
 

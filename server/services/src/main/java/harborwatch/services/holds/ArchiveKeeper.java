@@ -58,7 +58,7 @@ public final class ArchiveKeeper implements Archiver.Sources, AutoCloseable {
         this.level = level;
         this.registry = registry;
         holds = new Holds(registry);
-        distress = new DistressHolds(registry, level, new Casualties(history));
+        distress = new DistressHolds(registry, new Casualties(history));
     }
 
     /** The highest {@link Archiver#shardsBegun} that any node has noted for an archive. */

@@ -8,7 +8,6 @@ import com.google.common.collect.Streams;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
-import harborwatch.model.Levels;
 import harborwatch.model.Verdict;
 import harborwatch.model.alert.Alert;
 import harborwatch.services.Json;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +50,11 @@ final class DistressHolds {
     private record Way(List<Bbox> places, Followed followed) {}
 
     private final Registry registry;
-    private final IntSupplier level;
     private final Trails trails;
     private final Map<Long, Followed> byAlert = new HashMap<>();
     private long round;
 
-    DistressHolds(Registry registry, IntSupplier level, Trails trails) {
-        this.level = level;
+    DistressHolds(Registry registry, Trails trails) {
         this.registry = registry;
         this.trails = trails;
     }
@@ -68,7 +64,7 @@ final class DistressHolds {
         round++;
         Map<Long, Way> ways = readWays(distress, nowMs);
         Map<String, String> table = registry.table(Holds.TABLE);
-        var plan = new HoldPlan(table.values(), level.getAsInt() < Levels.THIRD, nowMs);
+        var plan = new HoldPlan(table.values(), nowMs);
         // If room is short, those that may yet be real get it.
         distress.stream()
                 .sorted(Comparator.comparing(Alert::isClosed))

@@ -40,12 +40,9 @@ final class HoldPlan {
     private final Set<String> shared = new HashSet<>();
     private final Set<String> unneededMarks = new HashSet<>();
     private final Map<String, Hold> changed = new LinkedHashMap<>();
-    private final boolean mayGoBack;
     private final long nowMs;
 
-    /** @param mayGoBack to 0.12.0, which puts an alert's first hold back around its call, and leaves the others alone */
-    HoldPlan(Collection<String> rows, boolean mayGoBack, long nowMs) {
-        this.mayGoBack = mayGoBack;
+    HoldPlan(Collection<String> rows, long nowMs) {
         this.nowMs = nowMs;
         rows.stream().map(Holds::read).forEach(this::index);
     }
@@ -73,17 +70,13 @@ final class HoldPlan {
 
     private void cover(Alert alert, Extent wanted) {
         List<Hold> own = holdsOf(alert);
-        List<Hold> lasting =
-                mayGoBack && !own.isEmpty() && own.getFirst().isAutomatic() && !isAsFirstHeld(alert, wanted)
-                        ? own.subList(1, own.size())
-                        : own;
-        if (lasting.stream()
+        if (own.stream()
                         .anyMatch(hold ->
                                 !hold.bbox().isEmpty() && hold.extent().box().encloses(wanted.box()))
                 || (own.isEmpty() && isInASharedHold(alert, wanted))) {
             return;
         }
-        List<Hold> growing = lasting.stream().filter(Hold::isAutomatic).toList();
+        List<Hold> growing = own.stream().filter(Hold::isAutomatic).toList();
         Optional<Hold> near =
                 nearest(growing.stream().filter(hold -> reachOf(hold).intersects(wanted.box())), wanted);
         String sensor = sensorOf(alert);
@@ -97,12 +90,6 @@ final class HoldPlan {
                     .orElseThrow();
             grow(grown, wanted, own.isEmpty());
         }
-    }
-
-    /** Whether 0.12.0 would hold that too. */
-    private boolean isAsFirstHeld(Alert alert, Extent wanted) {
-        return alert.calledMs() >= alert.raisedMs()
-                && holdsOf(alert).getFirst().extent().box().encloses(wanted.box());
     }
 
     private boolean isInASharedHold(Alert alert, Extent wanted) {

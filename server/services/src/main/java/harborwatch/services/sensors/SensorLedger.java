@@ -1,7 +1,6 @@
 package harborwatch.services.sensors;
 
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Levels;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
 import harborwatch.model.UntrackedReport;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 
 /**
  * The sensors that have sent to this node in the last hour. Past its limit it forgets those that had the fewest reports
@@ -23,7 +21,6 @@ public final class SensorLedger {
     private static final long SWEEP_INTERVAL_MS = 10_000;
 
     private final int limit;
-    private final IntSupplier level;
     private final InstantSource clock;
     private final Map<String, SensorTally> tallies = new ConcurrentHashMap<>();
     private volatile long sweptAt;
@@ -31,11 +28,6 @@ public final class SensorLedger {
     private volatile Set<String> muted = Set.of();
 
     public SensorLedger(int limit, InstantSource clock) {
-        this(limit, () -> Levels.THIRD, clock);
-    }
-
-    public SensorLedger(int limit, IntSupplier level, InstantSource clock) {
-        this.level = level;
         this.limit = limit;
         this.clock = clock;
     }
@@ -43,10 +35,6 @@ public final class SensorLedger {
     /** Counts the rows {@code [from, to)}, all of one sensor. */
     public void hear(Observations batch, int from, int to) {
         boolean areBearings = UntrackedReport.isBearing(batch, from);
-        // 0.12.0 would call a direction finder dead after each call.
-        if (areBearings && level.getAsInt() < Levels.THIRD) {
-            return;
-        }
         long now = clock.millis();
         double latenessMs = 0;
         for (int row = from; row < to; row++) {

@@ -69,11 +69,6 @@ public final class Editions implements Supplier<Edition> {
         return compiled.edition;
     }
 
-    /** An earlier release would stop at their alerts. */
-    public boolean areAllowed() {
-        return new Upgrade(state.get()).level() >= Levels.SECOND;
-    }
-
     /** The value to store for an order. It throws unless that is valid. */
     public String pack(Shelf shelf, String id, JsonNode json, @Nullable String former) {
         if (former == null) {

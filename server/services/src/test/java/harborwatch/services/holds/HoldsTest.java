@@ -12,7 +12,6 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
-import harborwatch.model.Levels;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
@@ -41,10 +40,8 @@ class HoldsTest {
     private final FakeNode node = new FakeNode();
     private final Holds holds = new Holds(node);
     private final List<Point> trail = new ArrayList<>();
-    private int level = Levels.THIRD;
     private final DistressHolds distress = new DistressHolds(
             node,
-            () -> level,
             (_, span) -> CompletableFuture.completedFuture(trail.stream()
                     .filter(point -> span.contains(point.time()))
                     .map(point -> Casualties.boxAt(10 * point.latE6(), 10 * point.lonE6()))
@@ -170,23 +167,6 @@ class HoldsTest {
     }
 
     @Test
-    void beforeFinalizeNoGrowthIsLeftToTheRowThatTheLastReleaseWritesAnew() {
-        level = Levels.SECOND;
-        call.track = 7;
-        call.calledMs = RAISED - 2 * HOUR;
-        call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 5);
-        IntStream.range(0, 30)
-                .forEach(minute -> trail.add(pointAt(call.calledMs + minute * 60_000L, 39 + minute * 0.01, 23)));
-
-        List<Holds.Hold> lasting = heldAt(RAISED).stream()
-                .filter(hold -> !hold.id().equals("distress-a"))
-                .toList();
-
-        assertThat(trail).allMatch(point -> covers(lasting, point));
-        assertThat(heldAt(RAISED)).hasSize(2);
-    }
-
-    @Test
     void aHoldThatGetsANoteGoesOnFollowingItsCasualty() {
         call.place = new Place(0, 0, 5);
         Holds.Hold first = heldAt(RAISED).getFirst();
@@ -240,7 +220,6 @@ class HoldsTest {
         saved.tracks().add(0);
         new DistressHolds(
                         node,
-                        () -> level,
                         (alert, span) -> CompletableFuture.completedFuture(Casualties.latePositionsOf(
                                 alert, span, query -> new ObservationPage(saved, query.through(), 0, Gaps.NONE, 0))))
                 .follow(List.of(AlertCodec.decode(AlertCodec.encode(call.toAlert()))), true, RAISED);

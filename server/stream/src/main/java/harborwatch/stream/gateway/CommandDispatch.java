@@ -67,9 +67,6 @@ final class CommandDispatch {
     }
 
     static CompletableFuture<AlertOutcome> run(AlertCommand command, Enquiries enquiries, Directory directory) {
-        if (command.level() > directory.level().get()) {
-            return done(AlertOutcome.of(Result.NOT_YET));
-        }
         var dispatch = new CommandDispatch(enquiries, directory);
         CompletableFuture<AlertOutcome> result = dispatch.result;
         var _ = dispatch.after(DEADLINE_MS)
