@@ -12,6 +12,19 @@ less those that a rule of their own found to have left. The search for passages 
 | Keep dead reckoning, and put reckoned positions into the files | An inquiry's file would hold positions that nobody measured. |
 | **The cluster states the times (`present`, `waits`), from one list of legs (`Way`)** | Chosen. Clients only place the symbol, and passages clip the same legs to their shape. |
 
+**Measured** on one real node, fed with half an hour of two recordings. Both releases read the same data folder. In each random view and period, the console's own code drew the screen,
+played the bundle and wrote the files, and they were compared at every second. The edge had a tolerance of 2 m for ships and 30 m for aircraft.
+
+| | New York AIS, 0.13.0 | now | Baltic CAT062, 0.13.0 | now |
+| --- | --- | --- | --- | --- |
+| Views; tracks that appeared in them | 600; 1,622 | the same | 150; 210 | the same |
+| Seconds of a track in which the player differed from the screen | 21,602 of 299,835 | 0 | 328 of 18,116 | 0 |
+| Appearances for which it did so for 20 s or more | 444 | 0 | 0 | 0 |
+| Passages that were late, or whose place was outside | 790 | 0 | 95 | 0 |
+| The worst error in such a passage's time | 333 s | | 4 s | |
+
+Neither release drew a track there that its files lacked. That needs a silence of minutes or a track that ends, and was tried with two scripted ships in a browser.
+
 The price is that playback differs from the live screen in two ways. A ship that was never heard again waits at her last position, where the live
 screen carried her on for 30 s. One that was heard again within 380 s is drawn as unconfirmed for the time that she was off the live screen.
 

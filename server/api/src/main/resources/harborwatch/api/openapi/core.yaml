@@ -146,7 +146,7 @@ paths:
         track is played back from an earlier minute.
       parameters:
         - {name: bbox, in: query, description: 'west,south,east,north; else the world.', schema: {type: string}}
-        - {name: identity, in: query, description: Only the points that had it. May be repeated., schema: {type: array, items: {type: string}}}
+        - {name: identity, in: query, description: Only the points that had it. May be repeated. Up to a thousand of its tracks are followed in a quarter of an hour., schema: {type: array, items: {type: string}}}
         - {name: name, in: query, description: 'The same, for the identities with this name or callsign.', schema: {type: string}}
         - {name: from, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}
         - {name: to, in: query, description: Needed without identity or name., schema: {$ref: '#/components/schemas/Time'}}
