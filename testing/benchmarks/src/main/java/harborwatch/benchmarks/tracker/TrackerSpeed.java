@@ -22,7 +22,8 @@ import java.util.SplittableRandom;
  * round includes the compiler's start. Two builds that print one digest have published the same.
  */
 public final class TrackerSpeed {
-    private static final List<Phase> PHASES = List.of(
+    static final int USUAL_TRACKERS = 6;
+    static final List<Phase> PHASES = List.of(
             new Phase("new", 10),
             new Phase("calm", 30),
             new Phase("silence", 40),
@@ -36,13 +37,13 @@ public final class TrackerSpeed {
     private final Hasher digest = Hashing.murmur3_128().newHasher();
     private long nowMs = OfflineRun.START_MS;
 
-    private record Phase(String name, int seconds) {
+    record Phase(String name, int seconds) {
         int steps() {
             return (int) (seconds * 1000L / OfflineRun.STEP_MS);
         }
     }
 
-    private TrackerSpeed(int trackerCount) {
+    TrackerSpeed(int trackerCount) {
         trackers = new TrackerGroup(new Partitioning(trackerCount, 9), DoubleOdds.FITTED);
     }
 
@@ -50,7 +51,7 @@ public final class TrackerSpeed {
         List<Observations> steps =
                 record(Long.parseLong(args[0]), argument(args, 1, Scenarios.TESSALY_OBJECTS), argument(args, 4, 100));
         for (int round = 0; round < argument(args, 3, 1); round++) {
-            new TrackerSpeed(argument(args, 2, 6)).replay(steps);
+            new TrackerSpeed(argument(args, 2, USUAL_TRACKERS)).replay(steps);
         }
     }
 
@@ -58,7 +59,7 @@ public final class TrackerSpeed {
         return index < args.length ? Integer.parseInt(args[index]) : usual;
     }
 
-    private static List<Observations> record(long seed, int objects, int keptPercent) {
+    static List<Observations> record(long seed, int objects, int keptPercent) {
         var random = new SplittableRandom(seed);
         var storm = Scenarios.named("tessaly-storm", objects).with(Storms.USUAL.firstEndingAt(80_000));
         var simulation = new Simulation(storm.withSeed(seed), OfflineRun.START_MS);
@@ -93,8 +94,8 @@ public final class TrackerSpeed {
         }
         print("all", trackers.trackerNanos(), steps);
         System.out.printf(
-                " %.2f s in all, digest %016x%n",
-                trackers.trackerNanos() * 1e-9, digest.hash().asLong());
+                " %.2f s in all, digest %s%n",
+                trackers.trackerNanos() * 1e-9, digest());
         timeLeftTracks();
     }
 
@@ -114,12 +115,20 @@ public final class TrackerSpeed {
         System.out.println();
     }
 
-    private void play(Observations batch) {
+    /** Only once. */
+    String digest() {
+        return "%016x".formatted(digest.hash().asLong());
+    }
+
+    /** Returns the nanoseconds that the trackers took. */
+    long play(Observations batch) {
+        long before = trackers.trackerNanos();
         for (int row = 0; row < batch.size(); row++) {
             trackers.route(batch, row);
         }
         nowMs += OfflineRun.STEP_MS;
         trackers.step(nowMs, this::publish);
+        return trackers.trackerNanos() - before;
     }
 
     private void publish(Step step) {
