@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,8 +54,11 @@ final class RequestBudgetsTest {
             InputStream stream = open(1, "/v1/updates?lineage=true").getInputStream();
             try (var updates = new BufferedReader(new InputStreamReader(stream, UTF_8))) {
                 assertBest("request.bytes_allocated", () -> {
-                    long before = allocatedByOthers();
-                    return publish(SHIPS, updates) ? (double) (allocatedByOthers() - before) / SHIPS : Double.NaN;
+                    long before = allocatedOnTheWay();
+                    boolean wasSaved = publish(SHIPS, updates);
+                    long bytes = allocatedOnTheWay() - before;
+                    // A thread that has ended takes its count with it.
+                    return wasSaved && bytes > 0 ? (double) bytes / SHIPS : Double.NaN;
                 });
                 assertBest("request.ms_on_the_beat", () -> {
                     // Only the first can come at a lucky time.
@@ -120,7 +124,6 @@ final class RequestBudgetsTest {
         return true;
     }
 
-    /** This client works only on the calling thread, so that its bytes can be told from the nodes'. */
     private HttpURLConnection open(int node, String what) throws IOException {
         var connection =
                 (HttpURLConnection) URI.create(nodes.folder.config(node).self().url() + what)
@@ -132,8 +135,13 @@ final class RequestBudgetsTest {
         return connection;
     }
 
-    private long allocatedByOthers() {
-        return threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
+    /** By the threads that serve HTTP, links and disks. The simulated storm counts the others', whose timers would add to a slow try. */
+    private long allocatedOnTheWay() {
+        long[] ids = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("(vert|peers|log(?!.*machine)).*"))
+                .mapToLong(Thread::threadId)
+                .toArray();
+        return LongStream.of(threads.getThreadAllocatedBytes(ids)).sum();
     }
 
     private double fastestSyncMs() throws IOException {

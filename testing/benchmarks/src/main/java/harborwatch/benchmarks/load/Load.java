@@ -3,6 +3,7 @@ package harborwatch.benchmarks.load;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.UnixOperatingSystemMXBean;
 import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Officers;
 import harborwatch.checker.promise.Latency;
@@ -14,6 +15,7 @@ import harborwatch.model.Observations;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -276,6 +278,7 @@ public final class Load implements Callable<Integer> {
                     nodes.bringBack(access);
                 }
                 accounts.countScreensUpTo(second * 1000L);
+                checkOpenFiles();
             }
             double ownCores = (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS;
             double siteMbitPerS = nodes.bytesBetweenSites.sum() * 8e-6 / windowS;
@@ -283,6 +286,15 @@ public final class Load implements Callable<Integer> {
             HostCpu host = HostCpu.read(nodes.cores()).since(hostBefore);
             double foreignS = Math.max(0, host.busyS() - (usage.cpuSeconds() - nodesBeforeS));
             return new Costs(usage, ownCores, siteMbitPerS, host.stolenS(), foreignS, sensors.unansweredAttempts.sum());
+        }
+    }
+
+    /** Plain sensors hold a connection for each waiting request. One that could not be opened would be blamed on the cluster. */
+    private static void checkOpenFiles() throws IOException {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        if (system.getOpenFileDescriptorCount() > system.getMaxFileDescriptorCount() * 9 / 10) {
+            System.out.println("FAILED: the load needs more open files; raise ulimit -n");
+            throw new IOException("too many open files");
         }
     }
 

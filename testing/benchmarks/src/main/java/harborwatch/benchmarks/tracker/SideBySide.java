@@ -78,7 +78,11 @@ public final class SideBySide implements Callable<Integer> {
             long[] nanos = play(players, part);
             System.out.printf("%-8s", phase.name());
             for (long its : nanos) {
-                System.out.printf(Locale.ROOT, " %8.2f us %.3f", 1e-3 * (double) its / (double) reports, (double) its / (double) nanos[0]);
+                System.out.printf(
+                        Locale.ROOT,
+                        " %8.2f us %.3f",
+                        1e-3 * (double) its / (double) reports,
+                        (double) its / (double) nanos[0]);
             }
             System.out.println();
             first += phase.steps();

@@ -93,9 +93,7 @@ public final class TrackerSpeed {
             first += phase.steps();
         }
         print("all", trackers.trackerNanos(), steps);
-        System.out.printf(
-                " %.2f s in all, digest %s%n",
-                trackers.trackerNanos() * 1e-9, digest());
+        System.out.printf(" %.2f s in all, digest %s%n", trackers.trackerNanos() * 1e-9, digest());
         timeLeftTracks();
     }
 
