@@ -19,6 +19,25 @@ class ThinnedWaterTest {
     private final Desk desk = new Desk(391_000_000, 232_000_000, 2, (_, _) -> owner);
     private final Random random = new Random(1);
 
+    @Test
+    void aBoatThatOneRadarOfFiveSeesStaysLiveInAnOverload() {
+        var coast = new Desk();
+        coast.play(0, 90, second -> {
+            if (second >= 30) {
+                coast.overload();
+            }
+            for (int radar = second % 2; radar < 5; radar += 2) {
+                for (int boat = radar == 0 ? 0 : 1; boat < 9; boat++) {
+                    coast.report("radar-" + radar, 200 * (boat % 3) + 2 * second, 200 * (boat / 3));
+                    coast.stateError(10);
+                }
+            }
+            if (second >= 30) {
+                assertThat(coast.liveRows()).as("second %d", second).hasSize(9);
+            }
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {14, 20, 26})
     void aShipsIdDoesNotPassToAnotherThatIsFoundWellOffItsCourse(int gapS) {

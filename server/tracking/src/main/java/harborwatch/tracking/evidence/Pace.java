@@ -53,12 +53,20 @@ public final class Pace {
 
     /** How many plots it lacks, of those that its neighbours have had. */
     static double shortfall(Track track, long awakeMs) {
+        return Math.max(0, USUAL_SHARE * usualPlots(track, awakeMs) - recentPlots(track, awakeMs));
+    }
+
+    /** True if it has had under half as many plots as its neighbours, by more than chance. */
+    public static boolean isStarved(Track track, long awakeMs) {
+        return 2 * (recentPlots(track, awakeMs) + 1) < usualPlots(track, awakeMs);
+    }
+
+    private static double usualPlots(Track track, long awakeMs) {
         Patch patch = track.patch;
         if (patch == null || awakeMs - track.plotAwakeMs >= KEPT_MS) {
             return 0;
         }
-        double usual = patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
-        return Math.max(0, USUAL_SHARE * usual - recentPlots(track, awakeMs));
+        return patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
     }
 
     /** How many plots its neighbours have had since its last. */

@@ -5,7 +5,9 @@ import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Foresight;
 import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
@@ -38,6 +40,12 @@ public final class Suspicion {
     private static final double FORMATION_SHARE = 0.3;
     private static final int WINDOW_MS = 4_500;
     private static final long FIX_HOLDS_MS = 12_000;
+
+    // The log odds of a track's recent plots being its own.
+    private static final double SURE_EVIDENCE = 4;
+    private static final double CONTESTED_EVIDENCE = 2.5;
+
+    private static final long NEWCOMER_MS = 60_000;
 
     private final Tracks tracks;
     private final Sensors sensors;
@@ -87,7 +95,28 @@ public final class Suspicion {
     boolean doubts(Track track) {
         return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
                 || Foresight.doubts(track)
+                || (clock.wasLatelyOverloaded() && (livesOnLeftovers(track) || mayBeSpare(track)))
                 || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
+    }
+
+    /**
+     * While scans are refused, none counts as a miss, so a track with no object can live on a plot now and then. A craft
+     * that few sensors see has few plots too, but those are surely its own. See journal/doubles-in-floods.md.
+     */
+    private boolean livesOnLeftovers(Track track) {
+        return (track.evidence < SURE_EVIDENCE || track.leap != null)
+                && !Identities.isFresh(track, clock.nowMs())
+                && Pace.isStarved(track, clock.awakeMs());
+    }
+
+    /** Once refusals have hidden a sensor's period, any two tracks in a crowd seem to be seen together. */
+    private boolean mayBeSpare(Track track) {
+        Sensor sensor = sensors.withKey(track.lastSensorKey);
+        return track.evidence < CONTESTED_EVIDENCE
+                && track.birthMs > clock.overloadedSinceMs() - Tuning.OUTAGE_MS
+                && track.spanMs() < NEWCOMER_MS
+                && sensor != null
+                && !sensor.rhythm.isRegular();
     }
 
     private void noteDoubt(Track track) {

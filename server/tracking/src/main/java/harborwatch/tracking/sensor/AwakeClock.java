@@ -10,6 +10,7 @@ public final class AwakeClock {
     private long awakeMs;
     private long resumedAwakeMs;
     private long overloadedAwakeMs = Long.MIN_VALUE;
+    private long overloadedSinceMs;
     private boolean isUpkeepPutOff;
     private Outage outage = Outage.NONE;
     /** The last, however short. */
@@ -87,7 +88,13 @@ public final class AwakeClock {
     }
 
     public void noteOverload() {
+        overloadedSinceMs = wasLatelyOverloaded() ? overloadedSinceMs : nowMs;
         overloadedAwakeMs = awakeMs;
+    }
+
+    /** When the last overload began. */
+    public long overloadedSinceMs() {
+        return overloadedSinceMs;
     }
 
     /** True in an overload, and for some scans after one or an outage. Any track may then lack its plots, and no backlog brings them. */
