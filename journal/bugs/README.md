@@ -13,6 +13,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [a5-lost-sector-taken-for-torn-write](a5-lost-sector-taken-for-torn-write.md) | On a cluster of one node, a sector lost from the very last write before a power cut goes unnoticed | fixed |
 | [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
 | [adding-archive-deletes-history](adding-archive-deletes-history.md) | Adding an archive deleted at once what `history_hours` was keeping beyond its retention | fixed |
+| [alert-drops-its-first-note](alert-drops-its-first-note.md) | An alert's 101st note deletes its first | fixed |
 | [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
 | [backup-floods-audit-log](backup-floods-audit-log.md) | A backup makes a deed for each minute of each shard, and so pushes out the audit log | fixed |
 | [backup-forgets-cancellation-after-rewind](backup-forgets-cancellation-after-rewind.md) | After a start from old disks, the next backup erased cancellations, acknowledgements, deletions and last known positions | fixed |
@@ -28,6 +29,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [backup-with-holes](backup-with-holes.md) | A backup left out what expired while it ran, and the restored cluster claimed to have it | fixed |
 | [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
+| [casualty-expires-without-archive](casualty-expires-without-archive.md) | With no archive, a casualty's observations expire with all others | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
 | [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | fixed |
 | [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
@@ -56,6 +58,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [late-position-resent-after-a-minute](late-position-resent-after-a-minute.md) | A late position that is sent again over a minute later is stored again, under the same `seq` | fixed |
 | [late-position-stored-twice](late-position-stored-twice.md) | A late position that was sent again at once was stored again, under another `seq` | fixed |
 | [line-with-two-ids](line-with-two-ids.md) | A line that gave `seq` or `sensor` twice was known by the first to a busy gateway, and saved under the last | fixed |
+| [locked-bucket-takes-nothing](locked-bucket-takes-nothing.md) | A bucket with Object Lock refused every upload | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
 | [memory-snapshot-loses-saved](memory-snapshot-loses-saved.md) | A virtual machine that is restored with its memory can lose saved reports, if the only other node that has them fails | unavoidable |
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
@@ -88,7 +91,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [returning-replica-not-set-aside](returning-replica-not-set-aside.md) | After a vouch, a disk that comes back loses the observations that only it holds | fixed |
 | [reused-seq-in-split-cell-after-restart](reused-seq-in-split-cell-after-restart.md) | Just after a worker had restarted, a reused `seq` in a cell that two shards share could be saved twice | fixed |
 | [reused-seq-in-split-cell](reused-seq-in-split-cell.md) | A reused `seq` is saved twice within one 18 km cell, once two shards share that cell | fixed |
-| [revived-rows-before-finalize](revived-rows-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, a backup takes in a deleted zone or note that old disks have brought back | **open** |
+| [revived-rows-before-finalize](revived-rows-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, a backup takes in a deleted zone or note that old disks have brought back | fixed |
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
 | [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
 | [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | fixed |
@@ -103,8 +106,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
-| [two-boots-can-share-an-era](two-boots-can-share-an-era.md) | Until an upgrade from 0.12.0 is finalized, two boots from the same old disks have their histories joined once in ten thousand | **open** |
+| [two-boots-can-share-an-era](two-boots-can-share-an-era.md) | Until an upgrade from 0.12.0 is finalized, two boots from the same old disks have their histories joined once in ten thousand | fixed |
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
+| [unknown-keys-pass-in-silence](unknown-keys-pass-in-silence.md) | A report with a misspelt key is saved in silence, and a read with a misspelt filter gives everything | fixed |
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
 | [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
 | [watch-list-loses-entries](watch-list-loses-entries.md) | Two supervisors who add to a watch list at once lose one entry | fixed |
@@ -136,6 +140,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b6-playback-misdates-distress](b6-playback-misdates-distress.md) | Playback missed a short emergency, and gave others up to a minute early | fixed |
 | [backlog-loses-mayday](backlog-loses-mayday.md) | After a link stalls, an older DSC cancellation swallows a newer MAYDAY text | fixed |
 | [beacon-after-cancel-never-listed](beacon-after-cancel-never-listed.md) | For 15 minutes after a cancellation, a feed cancelled the craft's new calls itself | fixed |
+| [beacon-sounds-twice-after-takeover](beacon-sounds-twice-after-takeover.md) | A beacon on a shard's edge raises a second alert after a change of worker | fixed |
 | [call-in-unforeseen-words-unseen](call-in-unforeseen-words-unseen.md) | A safety text that told of trouble with none of the known words for it reached no officer | fixed |
 | [call-misses-identified-track](call-misses-identified-track.md) | A call from a ship that a supervisor has identified raises its alarm on a second track | fixed |
 | [call-misses-later-namesake](call-misses-later-namesake.md) | A call with no position reaches only the first of two namesakes to appear | fixed |
@@ -156,6 +161,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [cancelled-call-leaves-no-trace](cancelled-call-leaves-no-trace.md) | A MAYDAY whose cancellation arrives first leaves no alert | fixed |
 | [cancelled-call-raised-later](cancelled-call-raised-later.md) | A call without a position outlived a cancellation that had one, and was later raised on the ship | fixed |
 | [cancelled-call-returns-after-restore](cancelled-call-returns-after-restore.md) | After a restore, a repeat of a cancelled call raises a new emergency | fixed |
+| [capitals-make-another-identity](capitals-make-another-identity.md) | A beacon that is written in capitals raises nothing, and an aircraft is live twice | fixed |
 | [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | A kill soon after a long outage ended silent tracks, and casualties of 0.9.0 then got no alert | fixed |
 | [click-acknowledges-unread-mayday](click-acknowledges-unread-mayday.md) | A click meant for a routine text acknowledged the same ship's MAYDAY | fixed |
 | [close-of-merged-alert-is-lost](close-of-merged-alert-is-lost.md) | Closing an alert that has just been merged gets 200, but nothing is kept | fixed |
@@ -220,6 +226,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [late-mayday-loses-position](late-mayday-loses-position.md) | A MAYDAY by satellite has no position, though its ship was heard a minute before | fixed |
 | [late-namesake-misses-unplaced-call](late-namesake-misses-unplaced-call.md) | A call with no position never reached a namesake that appeared under 10 s before the other cancelled | fixed |
 | [later-call-position-dropped](later-call-position-dropped.md) | A casualty's newer, sharper position is confirmed and thrown away | fixed |
+| [lesser-call-erases-man-overboard](lesser-call-erases-man-overboard.md) | A call of man overboard vanishes from its alert after a minute, if the ship goes on signalling distress | fixed |
 | [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
 | [man-overboard-sails-off-with-ship](man-overboard-sails-off-with-ship.md) | A nameless man overboard 10 m from a ship sails away on her track | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
@@ -242,7 +249,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [namesake-cancels-seldom-heard-casualty](namesake-cancels-seldom-heard-casualty.md) | A far namesake's cancellation ends a real alarm if either ship has sent only one fix | fixed |
 | [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
 | [namesake-within-12-km-ends-reported-distress](namesake-within-12-km-ends-reported-distress.md) | A namesake within 12 km ended the alarm of a casualty that had a track of its own | fixed |
-| [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | unavoidable |
+| [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | fixed |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
 | [new-call-silent-if-cancellation-is-late](new-call-silent-if-cancellation-is-late.md) | A new call stayed under the old acknowledgement if it overtook the last one's cancellation | fixed |
@@ -309,7 +316,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [split-echo-leaves-alarm-behind](split-echo-leaves-alarm-behind.md) | If the echo of a ship in distress splits for a minute while its transponder is silent, the ship can sail on and leave its alarm behind | fixed |
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
-| [stalled-nameless-call-sounds-twice](stalled-nameless-call-sounds-twice.md) | A nameless report of distress on a named ship has two alerts, if her shard had just gone down | **open** |
+| [stalled-nameless-call-sounds-twice](stalled-nameless-call-sounds-twice.md) | A nameless report of distress on a named ship has two alerts, if her shard had just gone down | fixed |
 | [tak-alarm-cancelled-by-node-restart](tak-alarm-cancelled-by-node-restart.md) | Stopping a node made `cot` cancel the 911 alert of a casualty that was out of its box | fixed |
 | [tak-misses-cancellation](tak-misses-cancellation.md) | If distress ends while `cot` reconnects to TAK, the 911 alert is never cancelled | fixed |
 | [takeover-puts-call-on-wrong-ship](takeover-puts-call-on-wrong-ship.md) | While a shard changes its worker, a call goes only to a namesake on another | fixed |
@@ -352,6 +359,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [export-missing-from-audit](export-missing-from-audit.md) | An export is missing from the audit log, or shown as refused, after a like request | fixed |
 | [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
+| [feed-listens-to-anyone](feed-listens-to-anyone.md) | A feed's listening sockets took distress and cancellations from anyone who could reach them | fixed |
 | [full-audit-room-refuses-acknowledgement](full-audit-room-refuses-acknowledgement.md) | An officer whose deeds had filled their room in the audit log could not acknowledge an alarm or sign in | fixed |
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
@@ -367,6 +375,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | fixed |
 | [other-tabs-stay-signed-in](other-tabs-stay-signed-in.md) | Signing out leaves the person's other tabs signed in, and no page says whose name it acts under | fixed |
 | [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | fixed |
+| [path-in-url-is-dropped](path-in-url-is-dropped.md) | The path of a cluster's address was dropped, so the token went to another application | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
@@ -390,6 +399,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [stop-of-all-nodes-ends-sessions](stop-of-all-nodes-ends-sessions.md) | An orderly stop of all nodes signed people out, if refresh tokens rotate | fixed |
 | [stranger-blocks-sign-in-behind-proxy](stranger-blocks-sign-in-behind-proxy.md) | Behind a proxy, one client with no token kept people from signing in | fixed |
 | [strangers-block-sign-in](strangers-block-sign-in.md) | A client without a token keeps people from signing in | fixed |
+| [tab-of-dead-node-stays-signed-in](tab-of-dead-node-stays-signed-in.md) | A tab stays signed in after a sign-out if its node was dead, or if it was closed or came from a token's link | fixed |
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
 | [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
@@ -509,6 +519,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [drone-under-helicopter-merged](drone-under-helicopter-merged.md) | A drone that hovers 170 m below a helicopter is merged with it | fixed |
 | [drone-with-two-heights-live-twice](drone-with-two-heights-live-twice.md) | A drone whose two transponders differ in height by over 100 m is live twice | fixed |
 | [early-backlog-leads-named-ship-off](early-backlog-leads-named-ship-off.md) | After an outage of 30 to 40 s, a named ship's track could follow a neighbour's plots, and then jump back | fixed |
+| [emptied-identity-hides-ships-own](emptied-identity-hides-ships-own.md) | Emptying a wrong Identify leaves a ship with no identity | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
 | [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby cannot say which ships it lost | **open** |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
@@ -528,10 +539,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [far-namesake-stays-unconfirmed](far-namesake-stays-unconfirmed.md) | Two ships with one MMSI that reported at the same moments kept going unconfirmed, if they were on different shards | fixed |
-| [far-namesakes-lack-conflict-flag](far-namesakes-lack-conflict-flag.md) | Namesakes that are far apart on two shards lack `identity_conflict` | **open** |
+| [far-namesakes-lack-conflict-flag](far-namesakes-lack-conflict-flag.md) | Namesakes that were far apart on two shards lacked `identity_conflict` | fixed |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship was shown twice if its fixes came only by a late relay when a radar first saw it | fixed |
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
+| [flight-under-many-radars-unconfirmed](flight-under-many-radars-unconfirmed.md) | A nameless aircraft that many fast radars saw in turn stayed unconfirmed | fixed |
 | [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
@@ -545,6 +557,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
 | [large-harbor-misnames-ships](large-harbor-misnames-ships.md) | In a harbor of 20,000 ships, 0.7% of names are wrong, and ids switch 17 times an hour | **open** |
 | [lifeboat-beside-casualty-has-no-track](lifeboat-beside-casualty-has-no-track.md) | A boat that radar first sees within 80 m of a casualty, such as its lifeboat, can have no track until it draws off | fixed |
+| [live-twice-beside-a-stopped-shard](live-twice-beside-a-stopped-shard.md) | A craft that left the water of a shard with no majority was live twice until the shard returned | fixed |
 | [lone-dark-boat-abeam-stays-unconfirmed](lone-dark-boat-abeam-stays-unconfirmed.md) | Under one radar that sees at most one named ship, a nameless boat is unconfirmed while a ship with no echo keeps station within ten of its plots' errors | **open** |
 | [long-ship-live-at-antenna-and-middle](long-ship-live-at-antenna-and-middle.md) | A long ship under way can be live both at her antenna and at her middle for over 10 s | fixed |
 | [lost-ships-forgotten-at-second-takeover](lost-ships-forgotten-at-second-takeover.md) | After an outage, an ended boat returned if a shard nearby changed its worker again | fixed |
@@ -574,11 +587,14 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
 | [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | fixed |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
+| [rough-height-doubles-aircraft](rough-height-doubles-aircraft.md) | A radar's rough heights made an aircraft live twice, for minutes | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [second-track-under-a-lone-radar](second-track-under-a-lone-radar.md) | Under faults, a ship on a shard's edge under one radar could get a second track that was never merged | fixed |
+| [seldom-heard-ship-gets-new-tracks](seldom-heard-ship-gets-new-tracks.md) | A ship that reports every six minutes gets a new track each time, if a radar nearby does not see her | fixed |
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
 | [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | fixed |
+| [ship-in-shadow-stays-in-doubt](ship-in-shadow-stays-in-doubt.md) | A ship stays unconfirmed in a radar's shadow, or loses her name, if a nameless boat first shows as her echo ends | **open** |
 | [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | **open** |
 | [ship-retakes-neighbours-echo](ship-retakes-neighbours-echo.md) | A ship that states no size took a nameless neighbour's echo while her own was just getting a track, and was live twice for over 10 s | fixed |
 | [ship-takes-named-neighbours-echo](ship-takes-named-neighbours-echo.md) | A ship that states no size could keep a named neighbour's echo for its own | fixed |
@@ -586,6 +602,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
+| [stale-velocity-doubles-a-ship](stale-velocity-doubles-a-ship.md) | A long ship that repeats an old course is live twice, at her antenna and at her echo | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty | **open** |
@@ -652,10 +669,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 
 | bug | what went wrong | state |
 | --- | --- | --- |
+| [aircraft-have-a-harbors-limits](aircraft-have-a-harbors-limits.md) | Without `cpa_m`, two jets that would pass 400 m apart at one height raised nothing | fixed |
 | [alarms-counted-under-a-caution](alarms-counted-under-a-caution.md) | In a storm of many rules, alarms are counted by an alert that is only a caution | fixed |
 | [alerts-only-counted-below-limits](alerts-only-counted-below-limits.md) | Occurrences get no alert though every stated limit has room | fixed |
 | [anchored-ship-called-dark](anchored-ship-called-dark.md) | Radar noise has ships at anchor called `dark` after 180 s, not 600 | fixed |
-| [briefly-heard-ship-beside-silent-shard](briefly-heard-ship-beside-silent-shard.md) | A ship that is heard too briefly to be confirmed raises no alert while a shard runs 0.12.0, or is away for two minutes | **open** |
+| [briefly-heard-ship-beside-silent-shard](briefly-heard-ship-beside-silent-shard.md) | A ship that was heard too briefly to be confirmed raised no alert while a shard was away for two minutes | fixed |
 | [briefly-heard-ship-is-not-judged](briefly-heard-ship-is-not-judged.md) | A track that is never confirmed, and ends with fewer than ten updates, raises no alert | fixed |
 | [circling-ship-never-loiters](circling-ship-never-loiters.md) | A ship that circles 350 m from one place never raises `loiter`, whose limit is 500 m | fixed |
 | [confirmed-zone-goes-unjudged](confirmed-zone-goes-unjudged.md) | After a takeover, ships cross a confirmed zone's line and raise no alert | fixed |
@@ -664,6 +682,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [crossing-missed-after-outage](crossing-missed-after-outage.md) | A ship that leaves a port and crosses a line during an outage raises no `cross` alert | fixed |
 | [crowded-rules-are-accepted](crowded-rules-are-accepted.md) | Zones that could never all judge one place were accepted | fixed |
 | [crowded-rules-do-not-judge](crowded-rules-do-not-judge.md) | Over 10,000 rules on one track, 200 about pairs, or a million on a shard can still be put in some ways, and those beyond do not judge it | **open** |
+| [dark-misses-ship-silent-before-rule](dark-misses-ship-silent-before-rule.md) | `dark` never called a ship that was already silent when the first such rule was put | fixed |
 | [dark-ship-crosses-narrow-zone-uncalled](dark-ship-crosses-narrow-zone-uncalled.md) | A ship that is already dark crosses a narrow zone and raises nothing | fixed |
 | [dead-radar-alert-crowded-out](dead-radar-alert-crowded-out.md) | A dead radar's alert closes as if it had recovered, once 500 sensors with earlier names are silent | fixed |
 | [descending-aircraft-warned-late](descending-aircraft-warned-late.md) | An aircraft that descends into another gets 15 s of warning, whatever `tcpa_s` is | fixed |
@@ -676,10 +695,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
 | [interface-saves-unknown-kind-of-identity](interface-saves-unknown-kind-of-identity.md) | A program can save `Callsign:SVAB2` in a watch list or an exception, though no feed reports it | fixed |
 | [late-list-misses-ended-ship](late-list-misses-ended-ship.md) | A listed ship that comes and goes while its shard cannot get the list raises no alert | fixed |
-| [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | If none of a shard's living replicas can get a redrawn zone or a rule about pairs or silence for two minutes, it judges without it | **open** |
+| [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | A shard that could not get a redrawn zone or a rule about pairs or silence judged without it, and nobody was told | fixed |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
 | [many-ended-ways-wait-in-memory](many-ended-ways-wait-in-memory.md) | If thousands of tracks end in one step while they wait for the rules, and the worker fails in the next few, some raise no alert | fixed |
+| [misspelt-zone-key-saved-in-silence](misspelt-zone-key-saved-in-silence.md) | A zone with `rule` for `rules` was saved without a word, and raised nothing | fixed |
 | [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
 | [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | fixed |
 | [passage-before-a-zone-was-redrawn-raises](passage-before-a-zone-was-redrawn-raises.md) | A ship that passed a place between two reports is called by a zone that was enlarged over it after it had left | fixed |
@@ -701,7 +721,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
 | [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
 | [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
-| [zone-changes-as-its-worker-does](zone-changes-as-its-worker-does.md) | A zone that is put or redrawn just as a shard changes its worker can call a ship that passed there shortly before, or miss one in a part that it lost | **open** |
+| [zone-changes-as-its-worker-does](zone-changes-as-its-worker-does.md) | A zone that was put or redrawn just as a shard changed its worker called ships that had passed there before, and missed those in a part that it lost | fixed |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
 | [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | fixed |
 
@@ -717,6 +737,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
 | [backup-records-wrong-gaps](backup-records-wrong-gaps.md) | A backup could record a gap that was too narrow, or one that was none | fixed |
+| [brief-slowdown-ends-export](brief-slowdown-ends-export.md) | Two seconds of S3's throttling ended an export | fixed |
 | [clock-corrected-hides-all-observations](clock-corrected-hides-all-observations.md) | After a fast clock was put right, no saved observation could be read | fixed |
 | [cluster-ignores-set-on-resume](cluster-ignores-set-on-resume.md) | `cluster --set` was ignored in silence on a folder that existed | fixed |
 | [console-10-zoomed-playback-drops-ships](console-10-zoomed-playback-drops-ships.md) | Zoomed in, playback drops some ships and misplaces others | fixed |
@@ -742,8 +763,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [expired-merge-reads-as-end](expired-merge-reads-as-end.md) | A held track whose merge has expired is given as ended, at its last kept position | fixed |
 | [export-holds-padded-area](export-holds-padded-area.md) | An export held the padded area that was loaded, and not the screen | fixed |
 | [export-misses-crossing-ship](export-misses-crossing-ship.md) | Exports and playback missed a ship that crossed the area between two reports | fixed |
+| [export-of-alerts-is-stale](export-of-alerts-is-stale.md) | Export alerts lacks what was done since the period was loaded | fixed |
 | [exports-differ-for-slow-reporters](exports-differ-for-slow-reporters.md) | Exports and incidents differ from the screen for ships that report every few minutes | fixed |
 | [follow-overrides-link](follow-overrides-link.md) | Follow stayed on when a link was pasted, and pulled the map away | fixed |
+| [forgotten-name-gives-a-later-one](forgotten-name-gives-a-later-one.md) | Once the table of names is full, playback shows a renamed craft under a name from another time | fixed |
 | [forgotten-sensor-is-flagged-again](forgotten-sensor-is-flagged-again.md) | A sensor that was forgotten within a minute of its last report was flagged as silent again | fixed |
 | [former-names-are-bounded](former-names-are-bounded.md) | Playback lacks the oldest names of the most renamed craft once the cluster has about 150,000 former names | **open** |
 | [health-learns-outages](health-learns-outages.md) | Health learnt to ignore a sensor that kept failing | fixed |
@@ -765,10 +788,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [large-listing-ends-early](large-listing-ends-early.md) | A long listing of zones, or an incident's bundle, broke off when its node paused | fixed |
 | [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
 | [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
+| [lists-are-cut-in-silence](lists-are-cut-in-silence.md) | Some lists are cut at a limit, and do not say so | fixed |
 | [long-silent-flight-is-missed](long-silent-flight-is-missed.md) | Playback can miss an aircraft that crossed a small area in the middle of over a minute's silence | fixed |
-| [loss-without-vouch-names-no-gap](loss-without-vouch-names-no-gap.md) | If every copy of a log is wiped or put back, with no vouch and no archive, reads name no gap for what was lost | **open** |
+| [loss-without-vouch-names-no-gap](loss-without-vouch-names-no-gap.md) | If every copy of a log is wiped or put back, with no vouch and no archive, reads name no gap for what was lost | fixed |
 | [lost-cursor-gets-200](lost-cursor-gets-200.md) | A cursor in a stretch that its shard has lost gets 200 and an empty stream, again and again, once the log has grown far past it | fixed |
-| [moved-archive-names-false-gap](moved-archive-names-false-gap.md) | After an archive is moved whole to another URL, reads of old alerts name a gap though nothing is missing | **open** |
+| [moved-archive-names-false-gap](moved-archive-names-false-gap.md) | After an archive is moved whole to another URL, reads of old alerts name a gap though nothing is missing | fixed |
 | [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | fixed |
 | [names-stale-on-slow-node](names-stale-on-slow-node.md) | A node that takes over 2.5 s to fetch a change, or has `serve_in_minority`, can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
@@ -783,10 +807,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
+| [passage-has-a-reports-time](passage-has-a-reports-time.md) | "Who was here?" gives the time and place of a report, and not of the passage | fixed |
 | [passages-list-ship-that-export-omits](passages-list-ship-that-export-omits.md) | *Who was here?* listed a ship that had left on her way to her next report | fixed |
 | [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | fixed |
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
+| [playback-and-files-differ-between-reports](playback-and-files-differ-between-reports.md) | Playback, the incident's player and the exports disagree about ships between two reports | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | fixed |
@@ -856,6 +882,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
+| [geopackage-zones-come-back-as-doubles](geopackage-zones-come-back-as-doubles.md) | Zones that had been through a GeoPackage were imported as doubles | fixed |
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
 | [import-and-sector-undo-colleague](import-and-sector-undo-colleague.md) | An import or a sector's new shape undoes a colleague's change | fixed |
 | [import-ignores-declared-datum](import-ignores-declared-datum.md) | A file in another datum is saved hundreds of metres from its place | fixed |
@@ -872,22 +899,27 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
+| [pointer-position-goes-stale](pointer-position-goes-stale.md) | The pointer's position stayed as it was when a search moved the map | fixed |
 | [replaced-text-shown-as-cancelled](replaced-text-shown-as-cancelled.md) | The console marked a ship's text of a fire as cancelled when she sent a further one | fixed |
 | [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
 | [second-distress-out-of-sight](second-distress-out-of-sight.md) | A second distress stayed out of sight while the pointer rested on a scrolled list | fixed |
 | [sector-stays-after-sign-out-with-token](sector-stays-after-sign-out-with-token.md) | An officer who signed out with an issued token kept their sector, and its alarms were silent for 60 s | fixed |
 | [slow-save-closes-another-form](slow-save-closes-another-form.md) | A slow save of one alert's note closed another alert's log, and what was typed there was lost | fixed |
+| [take-removes-colleague-unseen](take-removes-colleague-unseen.md) | Taking a sector removed a colleague who had just taken it, and nobody who was relieved was told | fixed |
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
 | [typed-radius-loses-its-point](typed-radius-loses-its-point.md) | A zone's radius that was typed as 185.2 was saved as 2185 | fixed |
+| [undo-cannot-settle-an-end](undo-cannot-settle-an-end.md) | Undo answers 503 for an End that was never carried out, and its row still says Ended | fixed |
+| [watch-list-takes-impossible-numbers](watch-list-takes-impossible-numbers.md) | A watch list saved an IMO number with a wrong check digit, and took an MMSI that had lost its zeros for one | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
 
 ## Clients and feeds
 
 | bug | what went wrong | state |
 | --- | --- | --- |
-| [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | A feed gives up a report that the cluster could not save within 30 s, and logs it in `refused.jsonl` | unavoidable |
+| [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | What a feed received in an outage of over 30 s never reached the record | fixed |
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
 | [ais-backlog-held-until-late](ais-backlog-held-until-late.md) | After a reconnection, an AIS backlog under 30 s old was held until its first reports were late | fixed |
+| [ais-backlog-that-seconds-cannot-tell](ais-backlog-that-seconds-cannot-tell.md) | An untimed AIS backlog at the start of a link is dated whole minutes late if its seconds look like a live link's | unavoidable |
 | [ambiguous-height-read-as-decimal](ambiguous-height-read-as-decimal.md) | A height of "12,500" is read as 12.5 beside a position in whole degrees | fixed |
 | [asterix-corrected-level-doubles-aircraft](asterix-corrected-level-doubles-aircraft.md) | A Mode S plot with a corrected level is put kilometres off, and doubles the aircraft | fixed |
 | [asterix-height-mark-read-as-62-km](asterix-height-mark-read-as-62-km.md) | CAT021's mark for a height off the scale is read as 62 km | fixed |
@@ -924,11 +956,12 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
 | [feed-takes-cut-off-nodes-clock](feed-takes-cut-off-nodes-clock.md) | A feed takes the fast clock of a cut-off node, and its timely reports are refused | fixed |
 | [first-ais-backlog-on-narrow-link](first-ais-backlog-on-narrow-link.md) | An untimed AIS backlog that took over a second to arrive at a new feed was dated up to minutes late | fixed |
-| [first-ais-backlog-that-drains-slowly](first-ais-backlog-that-drains-slowly.md) | An untimed AIS backlog at the start of a link can be dated whole minutes late, if it drains slowly or cannot be held to its end | **open** |
-| [first-datagrams-beside-changing-ports](first-datagrams-beside-changing-ports.md) | The first three datagrams of a UDP sender's backlog are dated as new, if another sender on its host keeps changing its port | **open** |
+| [first-ais-backlog-that-drains-slowly](first-ais-backlog-that-drains-slowly.md) | An untimed AIS backlog at the start of a link was dated whole minutes late, if it drained slowly | fixed |
+| [first-datagrams-beside-changing-ports](first-datagrams-beside-changing-ports.md) | The first three datagrams of a UDP sender's backlog were dated as new, if another sender on its host kept changing its port | fixed |
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
 | [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
+| [icao-code-column-makes-ships](icao-code-column-makes-ships.md) | A table of aircraft under the heading "ICAO code" was read as nameless ships | fixed |
 | [late-aid-dated-now](late-aid-dated-now.md) | A feed dates every aid to navigation now, so an old position replaces a newer one | fixed |
 | [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | fixed |
 | [late-feed-queue-has-no-bound](late-feed-queue-has-no-bound.md) | In an outage, the queue of `feed --late` grows without bound | fixed |
@@ -959,6 +992,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [plotter-keeps-incomplete-alarm](plotter-keeps-incomplete-alarm.md) | A plotter's `PICTURE INCOMPLETE` never ended if `nmea` restarted, or the plotter was away at its end | fixed |
 | [plotter-old-picture-behind-narrow-link](plotter-old-picture-behind-narrow-link.md) | Behind a narrow link, `nmea` and `asterix` send an ever older picture | fixed |
 | [plotter-old-position-of-seldom-heard-ship](plotter-old-position-of-seldom-heard-ship.md) | A plotter is given the old position of a ship that seldom reports as the present one | fixed |
+| [proxys-answer-ends-client](proxys-answer-ends-client.md) | A proxy's passing 404, or its limit on bodies, ended a feed | fixed |
 | [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
 | [radar-backlog-after-reconnect-dated-now](radar-backlog-after-reconnect-dated-now.md) | A marine radar's backlog on a narrow link is dated now | fixed |
 | [radar-clock-a-little-slow](radar-clock-a-little-slow.md) | A marine radar's clock that was under 25 s slow was not corrected | fixed |
@@ -976,6 +1010,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
+| [sensor-option-ignored-for-lines](sensor-option-ignored-for-lines.md) | `feed --sensor` was ignored for observation lines | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
 | [simulated-heading-believed](simulated-heading-believed.md) | A simulator's heading turns a radar's relative bearings | fixed |
 | [single-feed-misses-input-while-down](single-feed-misses-input-while-down.md) | A single feed misses what its sources send while it is down, or just before it is killed | unavoidable |
@@ -1003,8 +1038,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audit-expects-todays-names-in-playback](audit-expects-todays-names-in-playback.md) | The audit failed a sound cluster, since it held playback to today's names | fixed |
 | [audit-sends-oversized-bodies](audit-sends-oversized-bodies.md) | On starved cores, the audit's sender posted its backlog as one body, and called the 413 untrue | fixed |
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
+| [checker-counted-outage-as-a-double](checker-counted-outage-as-a-double.md) | The checker counted an outage as part of a double | fixed |
+| [checker-passed-late-and-skipped-reports](checker-passed-late-and-skipped-reports.md) | The checker passed a report that was published half an hour late, and a stream that skipped one and was later excused | fixed |
 | [ci-cannot-see-a-dearer-tracker](ci-cannot-see-a-dearer-tracker.md) | CI did not notice that the tracker had become too dear for the brief's load | fixed |
-| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excuse lateness and refusals, so CI would miss a slower gateway or disk path | **open** |
+| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excused lateness and refusals, so CI would miss a slower gateway or disk path | fixed |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -1015,6 +1052,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [g3-overload-bounds-loosened](g3-overload-bounds-loosened.md) | Other bounds of the overload tests were loosened when the design changed | fixed |
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
+| [healthy-remove-sounds-like-fault](healthy-remove-sounds-like-fault.md) | A healthy `remove` said of each other node that it was waiting | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
 | [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
