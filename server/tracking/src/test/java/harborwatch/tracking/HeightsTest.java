@@ -124,6 +124,29 @@ class HeightsTest {
     }
 
     @Test
+    void anOldHeightDoesNotKeepABoatsEchoFromItsName() {
+        play(second -> {
+            // A drone takes off from it, and their plots are one for a while.
+            plot(new Radar("radar", 2, 10, second < 10 ? 5 : Double.NaN, 5, 0), second, 6, 0, 200);
+            if (second > 20 && second % 6 == 0) {
+                fix("mmsi:240000001", Kind.VESSEL, second, 6, 0, Double.NaN);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+    }
+
+    @Test
+    void aDroneWithTwoNamesIsLiveOnceThoughNeitherStatesItsKind() {
+        List<Integer> live = play(second -> {
+            fix("uas:TSL7", Kind.UNKNOWN, second, 15, 0, 100);
+            fix("station", "uas:RID7", Kind.UNKNOWN, second, 15, 0, 160);
+        });
+
+        assertThat(Set.copyOf(live)).containsOnly(1);
+    }
+
+    @Test
     void aRoughHeightDoesNotReplaceTheAircraftsOwn() {
         var radar = new Radar("radar", 4, 60, 150, 150, 150);
         var missesM = new ArrayList<Double>();
@@ -186,7 +209,11 @@ class HeightsTest {
     }
 
     private void fix(String identity, Kind kind, int second, double mps, double northM, double heightM) {
-        Observations rows = report("receiver", second, mps, northM, 5);
+        fix("receiver", identity, kind, second, mps, northM, heightM);
+    }
+
+    private void fix(String sensor, String identity, Kind kind, int second, double mps, double northM, double heightM) {
+        Observations rows = report(sensor, second, mps, northM, 5);
         int row = rows.size() - 1;
         desk.name(identity);
         rows.kind[row] = kind.code();

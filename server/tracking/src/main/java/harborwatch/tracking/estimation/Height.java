@@ -16,7 +16,9 @@ public final class Height {
     /** Two heights that are further apart than this, in squared errors, are two objects'. */
     private static final double APART_SQUARED = 3.5 * 3.5;
     /** The most that one plot's height can say against another. */
-    private static final double LONE_SQUARED = 7;
+    private static final double LONE_SQUARED = 5;
+
+    private static final double ROUGHER = 2;
 
     /** Barometric and satellite heights differ by a few times this, and so do those above the sea and above the ellipsoid. */
     public static final float DATUM_M = 46;
@@ -27,6 +29,9 @@ public final class Height {
     private static final double NOISE = 6;
 
     private static final double LONGEST_CLIMB_S = 30;
+    /** Any climb may have ended just after it was last measured. */
+    private static final double LEVELLING_SHARE = 0.35;
+
     /** Sensors take the top or the middle of a craft, and round what they measure. */
     private static final double MARGIN_M = 10;
 
@@ -34,6 +39,9 @@ public final class Height {
     public static final Height SURFACE = new Height().set(0, 0, 0, 0, 1);
 
     private long timeMs;
+    /** How far its track has gone on since, by reports that gave no height. */
+    private long trackedMs;
+
     private float metres;
     private float climbMps;
     // The covariance of the two.
@@ -56,7 +64,7 @@ public final class Height {
 
     /** Makes it a measurement. */
     public Height set(long atMs, float heightM, float errorM, float sourceBiasM, int from) {
-        timeMs = atMs;
+        trackedMs = timeMs = atMs;
         metres = heightM;
         climbMps = hv = 0;
         hh = errorM * errorM;
@@ -74,6 +82,7 @@ public final class Height {
         copy.hv = hv;
         copy.vv = vv;
         copy.isLone = isLone;
+        copy.trackedMs = trackedMs;
         return copy;
     }
 
@@ -132,11 +141,15 @@ public final class Height {
 
     /** Of {@link #above}, without the biases. */
     public double varianceBeside(Height other) {
-        return varianceAfter(secondsTo(other)) + other.varianceAfter(other.secondsTo(this));
+        return varianceAt(other) + other.varianceAt(this);
+    }
+
+    private double varianceAt(Height other) {
+        return varianceAfter(secondsTo(other)) + square(LEVELLING_SHARE * climbTo(other));
     }
 
     private double secondsTo(Height other) {
-        return this == SURFACE ? 0 : Math.max(0, other.timeMs - timeMs) * 1e-3;
+        return this == SURFACE ? 0 : Math.max(0, Math.max(trackedMs, other.timeMs) - timeMs) * 1e-3;
     }
 
     private double climbTo(Height other) {
@@ -155,7 +168,12 @@ public final class Height {
 
     /** A craft's own word is what others are asked to keep clear of, so its bias is not held against it. */
     private double doubtBeside(Height other) {
-        return varianceAfter(secondsTo(other)) + (isCraftsOwn() ? 0 : square(biasM));
+        return varianceAt(other) + (isCraftsOwn() ? 0 : square(biasM));
+    }
+
+    /** Makes it less sure, even beside a height that is as old, or beside the surface. */
+    public void ageTo(long atMs) {
+        trackedMs = Math.max(trackedMs, atMs);
     }
 
     /** Takes in a measurement, unless that is old, or of another source that is no better. */
@@ -164,6 +182,7 @@ public final class Height {
         if (isOwn && measured.timeMs <= timeMs) {
             return;
         }
+        trackedMs = measured.timeMs;
         double seconds = secondsTo(measured);
         double misfit = misfit(measured);
         boolean isSurprise = misfit > APART_SQUARED;
@@ -171,8 +190,9 @@ public final class Height {
             begin(measured);
             return;
         }
-        isLone = false;
-        if (!isOwn && !measured.isBetterThan(this)) {
+        // A far rougher height would agree with any.
+        isLone &= measured.hh > ROUGHER * ROUGHER * varianceAfter(seconds);
+        if (!isOwn && (isLone || !measured.isBetterThan(this))) {
             return;
         }
         double missM = measured.above(this);
@@ -222,6 +242,7 @@ public final class Height {
         long bias = in.getVarint();
         set(rowMs - in.getSignedVarint(), heightM, half(first), (float) (bias >> 1), in.getInt());
         isLone = (bias & 1) != 0;
+        trackedMs = rowMs;
         hv = half(first) * half(first >> Short.SIZE);
         vv = (float) (square(half(first >> Short.SIZE)) + square(half(second)));
         climbMps = half(second >> Short.SIZE);
