@@ -175,7 +175,7 @@ public final class Routes {
         return access == Access.WRITE
                 ? handler
                 : request -> {
-                    QueryParameters.refuseUnknown(request);
+                    QueryParameters.check(request, access);
                     handler.handle(request);
                 };
     }

@@ -7,7 +7,8 @@ info:
     must ignore fields that they do not know.
     A request that orders something, such as a token, a correction or a drain, gets 400 for any unknown key.
     A sender's data is saved all the same, and the reply names them in `unknown_keys`. Any other request gets 400 for a parameter
-    that it does not take.
+    that it does not take, except that a GET outside `/v1/ogc` goes on unless the name looks like a filter. It then lists such names,
+    percent-encoded, in the header `Unknown-Parameters`.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 paths:
   /v1/observations:
