@@ -93,6 +93,16 @@ final class Search {
         }
     }
 
+    /** The shard that has passed an old report on may have raised its alert meanwhile, so a new case waits for word of that. */
+    void awaitSender(Case called, Signal report, Fleet fleet, long nowMs) {
+        if (called.published == null
+                && nowMs - report.madeMs() >= Signal.STALLED_MS
+                && report.place() != null
+                && fleet.isAnotherShards(report.place())) {
+            called.heldUntilMs = Math.max(called.heldUntilMs, called.alert.raisedMs + LETTER_MS);
+        }
+    }
+
     /** For a case that is not yet published: it waits a moment, if its casualty may have an alert on another shard. */
     void holdBack(Case raised, Fleet fleet, long nowMs) {
         long heldUntilMs = raised.heldUntilMs;
@@ -101,13 +111,9 @@ final class Search {
         if ((raised.track != 0 && sendFor(raised.calledAs, raised.trace.last(fleet)))
                 || (isByReport && fleet.mayBeANeighboursCasualty(raised.track))) {
             raised.heldUntilMs = raised.alert.raisedMs + HOLD_MS;
-        } else if (isByReport && raised.alert.raisedMs == nowMs) {
-            if (nowMs - raised.saidMs >= Signal.STALLED_MS && fleet.isAtAnEdge(raised.track)) {
-                raised.heldUntilMs = Math.max(heldUntilMs, nowMs + LETTER_MS);
-            } else if (fleet.wasTakenOverWithin(UNINFORMED_MS)) {
-                // The takeover may have held the report up, and that counts.
-                raised.heldUntilMs = Math.max(heldUntilMs, Math.min(nowMs + UNINFORMED_MS, raised.saidMs + HOLD_MS));
-            }
+        } else if (isByReport && raised.alert.raisedMs == nowMs && fleet.wasTakenOverWithin(UNINFORMED_MS)) {
+            // The takeover may have held the report up, and that counts.
+            raised.heldUntilMs = Math.max(heldUntilMs, Math.min(nowMs + UNINFORMED_MS, raised.saidMs + HOLD_MS));
         }
         if (raised.heldUntilMs != heldUntilMs || raised.heldUntilMs <= nowMs) {
             cases.touch(raised);

@@ -231,8 +231,11 @@ public final class Watch {
                 continue;
             }
             var call = new Calls.Call(signal, heard.caller(fleet, nowMs), heard.track(), signal.sensor(), true);
-            if (calls.hear(call, fleet, nowMs).result() == Result.OVER) {
+            Ruling ruling = calls.hear(call, fleet, nowMs);
+            if (ruling.result() == Result.OVER) {
                 answered.add(heard.track());
+            } else if (ruling.on() != null) {
+                search.awaitSender(ruling.on(), signal, fleet, nowMs);
             }
         }
         return answered;

@@ -276,6 +276,25 @@ final class AlertDeskTest {
                 .matches(alert -> alert.isActive() && alert.track() == casualty);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewCasualtyAtAnEdgeIsNotKeptWaiting(boolean isBesideAnother) {
+        int edgeE7 = veryEdgeOfNextShard();
+        if (isBesideAnother) {
+            launch(SHIP, edgeE7 - 400);
+            signalFrom(edgeE7 - 400);
+        }
+        var sighting = new Observations();
+        long timeMs = cluster.scheduler.nowMs() - (isBesideAnother ? 0 : 2_600);
+        int row = sighting.add("drone", ++lastSeq, timeMs, edgeE7 + 14_000, 0);
+        sighting.errM[row] = 10;
+        sighting.condition[row] = Condition.with(Condition.NONE, Emergency.MAN_OVERBOARD);
+        cluster.sensors.send(sighting);
+        cluster.scheduler.runFor(400);
+
+        assertThat(alerts.newest.values()).map(Alert::emergency).contains(Emergency.MAN_OVERBOARD);
+    }
+
     @Test
     void ifThatIsClosedTheReportRaisesNoOtherOnceItArrives() {
         int edgeE7 = veryEdgeOfNextShard();

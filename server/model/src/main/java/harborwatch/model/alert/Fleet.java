@@ -37,12 +37,12 @@ public interface Fleet {
         return List.of();
     }
 
-    /** Whether some of a track's reports may fall to another shard. */
-    default boolean isAtAnEdge(long track) {
+    /** Whether a report from this place is saved by another shard. */
+    default boolean isAnotherShards(Place place) {
         return false;
     }
 
-    /** Whether a neighbouring shard has a casualty that this track may turn out to be. */
+    /** Whether a neighbouring shard has a casualty near this track, with the same identity or lack of one. */
     default boolean mayBeANeighboursCasualty(long track) {
         return false;
     }

@@ -6,7 +6,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
-import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.Territory;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
@@ -27,9 +27,11 @@ public final class OwnFleet implements Fleet {
     private final Tracks tracks;
     private final Sensors sensors;
     private final Changes changes;
+    private final Territory territory;
     private final List<Track> marked = new ArrayList<>();
 
-    public OwnFleet(Tracks tracks, Sensors sensors, Changes changes) {
+    public OwnFleet(Tracks tracks, Sensors sensors, Changes changes, Territory territory) {
+        this.territory = territory;
         this.sensors = sensors;
         this.tracks = tracks;
         this.changes = changes;
@@ -54,9 +56,8 @@ public final class OwnFleet implements Fleet {
     }
 
     @Override
-    public boolean isAtAnEdge(long id) {
-        Track track = tracks.withId(id);
-        return track != null && track.neighbours.length > 0;
+    public boolean isAnotherShards(Place place) {
+        return territory.ownerAt(place.latE7(), place.lonE7()) != territory.self();
     }
 
     @Override
@@ -72,7 +73,7 @@ public final class OwnFleet implements Fleet {
                 .intStream()
                 .mapToObj(tracks::at)
                 .anyMatch(other ->
-                        other != null && other.isGhost() && other.isInDistress() && !Identities.conflict(track, other));
+                        other != null && other.isGhost() && other.isInDistress() && other.identity == track.identity);
     }
 
     @Override
