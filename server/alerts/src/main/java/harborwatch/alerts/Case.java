@@ -392,7 +392,8 @@ final class Case {
             escalate(Priority.EMERGENCY, nowMs);
         } else if (!gist.includes(emergency)) {
             notes.remarkOnKind("is also " + emergency.label(), nowMs);
-            soundAgain(nowMs);
+            // The alert's emergency is the same, so an earlier version may still be acted on.
+            sound(nowMs);
         }
         gist.add(emergency, null);
     }
@@ -417,6 +418,10 @@ final class Case {
     /** An acknowledgement does not cover what its officer could not know. It stays on record as a note. */
     void soundAgain(long nowMs) {
         outdateActions();
+        sound(nowMs);
+    }
+
+    private void sound(long nowMs) {
         alert.shelved = null;
         if (alert.acknowledged != null) {
             notes.addRemark("This has changed since %s acknowledged it.".formatted(alert.acknowledged.by()), nowMs);

@@ -62,6 +62,18 @@ final class AlertLogTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"DISTRESS,DONE", "MAN_OVERBOARD,ESCALATED"})
+    void onlyAKindThatChangesTheEmergencyOutdatesAVersion(Emergency next, Result result) {
+        call(SHIP, Emergency.EPIRB, null);
+        Alert seen = coast.only();
+        call(SHIP, next, null);
+
+        assertThat(coast.tell(0, new Act(Action.ACKNOWLEDGE, seen.id(), seen.version(), "north", null))
+                        .result())
+                .isEqualTo(result);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aMergeKeepsTheGraverKind(boolean isOlders) {
         ship.reports("ais", isOlders ? MAN_OVERBOARD : DISTRESS);
