@@ -5,4 +5,6 @@
 - Found by: an independent test of the console
 - Test: `CorrectionsTest.emptyingAWrongIdentityGivesAShipHerOwnBack`
 
-`null` set "no identity" as a further correction. It now takes back the one that is there. On a track that has none it still hides what the track sends, since a track can carry a neighbour's name.
+`null` set "no identity" as a further correction. That stays, since a track can carry a neighbour's name. The action `reset_identity` takes a correction back, and the console sends it when a corrected identity is emptied.
+
+Letting `null` do either, by the track's state, was not safe to repeat: a request that was sent again hid the identity that the first had given back.

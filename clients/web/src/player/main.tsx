@@ -64,6 +64,7 @@ function actionText({ by, action, text, into, identity, for_s = 0 }: Action): st
     merge: `merged into ${into}`,
     end: 'ended',
     identify: `identified as ${identity ?? 'unknown'}`,
+    reset_identity: 'given its own identity back',
     undo: 'correction undone',
   };
   return action === 'note' ? `${by} noted: ${text}` : `${done[action] ?? action} by ${by}`;

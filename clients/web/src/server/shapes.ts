@@ -51,6 +51,7 @@ export interface TrackUpdate {
   callsign?: string;
   coasting?: boolean;
   identity_conflict?: boolean;
+  identity_corrected?: boolean;
   unconfirmed?: boolean;
   emergency?: string;
   /** When its transponder last reported, and when a plot last saw it. */

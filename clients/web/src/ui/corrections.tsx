@@ -127,8 +127,13 @@ function Identify({ track, close }: Question) {
         );
       }
     }
+    const takesBack = identity === null && (await ask<TrackUpdate>(`/v1/tracks/${track.id}`)).identity_corrected;
+    if (signal.aborted) return;
     close();
-    await correct({ action: 'identify', track: track.id, identity });
+    await correct({
+      track: track.id,
+      ...(takesBack ? { action: 'reset_identity' } : { action: 'identify', identity }),
+    });
   };
   const onSubmit = (event: Event) => {
     event.preventDefault();

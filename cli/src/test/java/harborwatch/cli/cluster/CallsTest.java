@@ -219,13 +219,18 @@ final class CallsTest {
     }
 
     @Test
-    void emptyingAWrongIdentityShowsTheShipsOwn() throws Exception {
+    void aCorrectionOfAnIdentityIsSafeToRepeat() throws Exception {
         String track = sail(12);
-        String identify = "{'action':'identify','track':'" + track + "','identity':%s}";
-        post("/v1/corrections", identify.formatted("'mmsi:250000002'"));
-        post("/v1/corrections", identify.formatted("null"));
+        var shown = new ArrayList<String>();
+        for (String order :
+                List.of("'identify','identity':'mmsi:250000002'", "'reset_identity'", "'identify','identity':null")) {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                post("/v1/corrections", "{'track':'%s','action':%s}".formatted(track, order));
+                shown.add(get("/v1/tracks/" + track).path("identity").asString(""));
+            }
+        }
 
-        assertThat(get("/v1/tracks/" + track).path("identity").asString()).isEqualTo(ship);
+        assertThat(shown).containsExactly("mmsi:250000002", "mmsi:250000002", ship, ship, "", "");
     }
 
     @Test

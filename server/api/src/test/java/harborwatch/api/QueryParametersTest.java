@@ -19,7 +19,8 @@ final class QueryParametersTest {
     @BeforeAll
     static void start() throws IOException {
         server = new TestServer(TestServer.ROOMY, routes -> {
-            List.of("/v1/alerts", "/v1/history", "/v1/ogc").forEach(path -> routes.get(path, Access.READ, RoutingContext::end));
+            List.of("/v1/alerts", "/v1/history", "/v1/ogc")
+                    .forEach(path -> routes.get(path, Access.READ, RoutingContext::end));
             routes.delete("/v1/holds/:id", Access.MANAGE, RoutingContext::end);
         });
     }
@@ -43,7 +44,8 @@ final class QueryParametersTest {
         HttpResponse<String> reply = server.send(server.request(path, TestServer.ADMIN));
 
         assertThat(reply.statusCode()).isEqualTo(200);
-        assertThat(reply.headers().firstValue("Unknown-Parameters").orElse(null)).isEqualTo(named);
+        assertThat(reply.headers().firstValue("Unknown-Parameters").orElse(null))
+                .isEqualTo(named);
     }
 
     @ParameterizedTest

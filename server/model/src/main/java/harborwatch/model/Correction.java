@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * lineage and kept, as any other is. Its sensor names who gave it, and its identity holds the order.
  *
  * @param into the track that survives a merge
- * @param identity the one to set, or null to clear the one that a supervisor has set, or else the track's own
+ * @param identity the one to set, or null to show none
  */
 public record Correction(
         Action action, Target track, Target into, @Nullable String identity) {
@@ -24,7 +24,9 @@ public record Correction(
         END,
         IDENTIFY,
         /** Of a merge or an end. Its track is the suppressed one that has taken over the reports. */
-        UNDO;
+        UNDO,
+        /** Takes back {@link #IDENTIFY}. Releases up to 0.13.0 pass over it. */
+        RESET_IDENTITY;
 
         public String label() {
             return name().toLowerCase(Locale.ROOT);

@@ -260,10 +260,12 @@ class CorrectionsTest {
         desk.play(25, 35, traffic);
         desk.failOver(0);
 
-        desk.correct(Action.IDENTIFY, id, 0, null);
-        desk.play(35, 37, traffic);
+        for (int second = 35; second < 39; second += 2) {
+            desk.correct(Action.RESET_IDENTITY, id, 0, null);
+            desk.play(second, second + 2, traffic);
 
-        assertThat(identityOf(id)).isEqualTo(Identity.keyOf(NAMED));
+            assertThat(identityOf(id)).isEqualTo(Identity.keyOf(NAMED));
+        }
     }
 
     @ParameterizedTest

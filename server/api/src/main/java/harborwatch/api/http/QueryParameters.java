@@ -48,7 +48,8 @@ public final class QueryParameters {
         if (unheeded.isEmpty()) {
             return;
         }
-        if (!methodOf(request).equals(HttpMethod.GET) || request.currentRoute().getPath().startsWith(STRICT_PATH)) {
+        if (!methodOf(request).equals(HttpMethod.GET)
+                || request.currentRoute().getPath().startsWith(STRICT_PATH)) {
             refuseUnknown(request);
         } else if (access != Access.PUBLIC) {
             var meant = Sets.union(typesFor(request).keySet(), FILTERS);

@@ -68,7 +68,8 @@ public final class CorrectionEndpoint implements Endpoints {
         Action action = Stream.of(Action.values())
                 .filter(one -> one.label().equals(body.path("action").asString("")))
                 .findAny()
-                .orElseThrow(() -> new ApiException(400, "action must be merge, end, identify or undo"));
+                .orElseThrow(
+                        () -> new ApiException(400, "action must be merge, end, undo, identify or reset_identity"));
         long id = trackId(body, "track");
         long intoId = action == Action.MERGE ? trackId(body, "into") : id;
         String identity = action == Action.IDENTIFY ? identity(body) : null;
@@ -136,18 +137,18 @@ public final class CorrectionEndpoint implements Endpoints {
                 throw new ApiException(503, "the track's shard is behind; nothing was changed, so send this again");
             }
             LOG.info("track-corrected token={} order={}", caller.id(), order.identityText[0]);
-            return awaitEffect(correction, rows, CHECKS)
+            return awaitEffect(correction, CHECKS)
                     .thenCompose(_ -> removes ? bequeath(correction.track().id()) : CompletableFuture.allOf())
                     .thenApply(_ -> Map.of("sensor", order.sensor[0], "seq", order.seq[0], "time", order.time[0]));
         });
     }
 
-    private CompletableFuture<Boolean> awaitEffect(Correction correction, TrackRows before, int checksLeft) {
+    private CompletableFuture<Boolean> awaitEffect(Correction correction, int checksLeft) {
         var later = CompletableFuture.delayedExecutor(CHECK_EVERY_MS, TimeUnit.MILLISECONDS);
         return picture.fate(correction.track().id())
                 .thenComposeAsync(
                         fate -> {
-                            if (shows(fate, correction, before)) {
+                            if (shows(fate, correction)) {
                                 return CompletableFuture.completedFuture(true);
                             }
                             if (checksLeft == 0) {
@@ -155,13 +156,13 @@ public final class CorrectionEndpoint implements Endpoints {
                                         503,
                                         "the correction is saved, but the picture does not show it; look at the track, and send it again");
                             }
-                            return awaitEffect(correction, before, checksLeft - 1);
+                            return awaitEffect(correction, checksLeft - 1);
                         },
                         later);
     }
 
     /** Throws if the track has gone some other way. */
-    private static boolean shows(Fate fate, Correction correction, TrackRows before) {
+    private static boolean shows(Fate fate, Correction correction) {
         TrackRows rows = fate.own().rows();
         boolean shows = switch (correction.action()) {
             case MERGE ->
@@ -171,7 +172,8 @@ public final class CorrectionEndpoint implements Endpoints {
             // One whose object is not being reported just ends.
             case UNDO ->
                 rows.size() > 0 ? (rows.flags(0) & TrackRows.FLAG_SUPPRESSED) == 0 : fate.last() == Status.ENDED;
-            case IDENTIFY -> rows.size() > 0 && isIdentified(rows, correction.identity(), before);
+            case IDENTIFY -> rows.size() > 0 && isIdentified(rows, correction.identity());
+            case RESET_IDENTITY -> rows.size() > 0 && !isCorrected(rows);
         };
         if (!shows && fate.last() != null) {
             String how =
@@ -181,13 +183,8 @@ public final class CorrectionEndpoint implements Endpoints {
         return shows;
     }
 
-    private static boolean isIdentified(TrackRows rows, @Nullable String identity, TrackRows before) {
-        if (identity != null) {
-            return isCorrected(rows) && rows.identity(0) == Identity.keyOf(identity);
-        }
-        return isCorrected(before)
-                ? !isCorrected(rows) || rows.identity(0) != before.identity(0)
-                : rows.identity(0) == Identity.NONE;
+    private static boolean isIdentified(TrackRows rows, @Nullable String identity) {
+        return isCorrected(rows) && rows.identity(0) == (identity == null ? Identity.NONE : Identity.keyOf(identity));
     }
 
     private static boolean isCorrected(TrackRows rows) {

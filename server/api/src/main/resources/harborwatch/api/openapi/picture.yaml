@@ -96,7 +96,7 @@ paths:
   /v1/corrections:
     post:
       operationId: correctTrack
-      summary: Merges a track into another, ends it, undoes either, or sets or clears its identity
+      summary: Merges a track into another, ends it, undoes either, or sets, clears or resets its identity
       description: >-
         Needs a supervisor's or an admin's token. Only live and unconfirmed tracks can be corrected. An undo names the id
         that was ended or merged away, works for 10 minutes, and shows the object again under a new id. The status is 409
@@ -113,10 +113,10 @@ paths:
               type: object
               required: [action, track]
               properties:
-                action: {type: string, enum: [merge, end, identify, undo]}
+                action: {type: string, enum: [merge, end, undo, identify, reset_identity]}
                 track: {type: string}
                 into: {type: string, description: For merge. The track that survives.}
-                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null takes a correction back or else hides what the track sends. Nine digits alone are an MMSI.}
+                identity: {type: [string, 'null'], maxLength: 96, description: For identify. Null clears it. Nine digits alone are an MMSI.}
       responses:
         '200':
           description: The correction is durable, and the picture shows it. It is kept as this observation.

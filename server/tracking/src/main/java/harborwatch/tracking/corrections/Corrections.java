@@ -257,7 +257,7 @@ public final class Corrections {
                         ? Correction.Target.NONE
                         : tracks.heirs.follow(
                                 new Correction.Target(removal.survivorId, removal.survivorShard), edges.self());
-            case END, IDENTIFY -> Correction.Target.NONE;
+            case END, IDENTIFY, RESET_IDENTITY -> Correction.Target.NONE;
         };
         Track survivor = ours(other);
         if (other.id() != 0 && survivor == null && mayGoTo(ownerOf(other), report)) {
@@ -285,12 +285,9 @@ public final class Corrections {
             case IDENTIFY -> {
                 String text = correction.identity();
                 long identity = text == null ? Identity.NONE : Identity.keyOf(text);
-                // Emptying takes back what a supervisor has set, and else hides what the track sends.
-                boolean takesBack = text == null && (track.label != null || !track.hasIdentity());
-                tracks.labels.set(
-                        track,
-                        takesBack ? null : new Track.Label(identity, Identity.needsText(identity) ? text : null));
+                tracks.labels.set(track, new Track.Label(identity, Identity.needsText(identity) ? text : null));
             }
+            case RESET_IDENTITY -> tracks.labels.set(track, null);
         }
     }
 
