@@ -15,7 +15,7 @@ One that imitates all three is taken for a node.
 
 A success needs another rule, since demanding a header there would shut out a gateway that drops them all. HTML is never a node's answer under `/v1/`.
 Any other is a node's unless it lacks `nosniff` and that host has sent it before. Until it has, a feed, a reader or an export also passes over a reply that it cannot parse.
-Other commands, `backup` among them, fail if their very first reply is such a page that is not HTML.
+Other commands begin with `/v1/whoami`, whose body is known, and repeat that for 15 s while a proxy answers it. Their own request may not be safe to repeat.
 
 ## A limit on bodies
 

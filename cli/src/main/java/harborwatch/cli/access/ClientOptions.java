@@ -50,14 +50,27 @@ public final class ClientOptions {
             description = "The cluster's ca.pem, for https. Default: $HARBOR_WATCH_CA.")
     private @Nullable Path authority;
 
+    /** For a command that goes on trying by itself. */
     public HarborClient connect() throws IOException {
-        return connect(List.of());
+        return connectTo(nodes().stream().distinct().toList());
     }
 
-    /** Also to some further nodes, which are tried last. */
-    public HarborClient connect(List<URI> others) throws IOException {
-        return connectTo(
+    /** For a command that would end at a proxy's passing answer. This waits that out. */
+    public HarborClient reach() throws IOException, InterruptedException {
+        return reach(List.of());
+    }
+
+    /** Also some further nodes, which are tried last. */
+    public HarborClient reach(List<URI> others) throws IOException, InterruptedException {
+        HarborClient client = connectTo(
                 Stream.concat(nodes().stream(), others.stream()).distinct().toList());
+        try {
+            client.awaitNode();
+            return client;
+        } catch (IOException | InterruptedException e) {
+            client.close();
+            throw e;
+        }
     }
 
     /** One that tries the nodes from the one at an index round. */

@@ -67,7 +67,7 @@ final class TokenCommand {
             @Option(names = "--area", paramLabel = "W,S,E,N", description = "What a partner may see.") @Nullable
                     String area,
             @Mixin ClientOptions cluster)
-            throws IOException {
+            throws IOException, InterruptedException {
         List<String> names = Objects.requireNonNullElse(sensors, role == Role.SENSOR ? List.of(name) : List.of());
         var fields = new HashMap<String, Object>(Map.of("role", role.label(), "name", name, "sensors", names));
         if (expires != null) {
@@ -77,7 +77,7 @@ final class TokenCommand {
             fields.put("area", area);
         }
         byte[] request = JsonMapper.shared().writeValueAsBytes(fields);
-        try (HarborClient client = cluster.connect()) {
+        try (HarborClient client = cluster.reach()) {
             JsonNode issued = JsonMapper.shared().readTree(client.post(PATH, request));
             spec.commandLine().getErr().println("Issued " + describe(issued) + ".");
             spec.commandLine().getOut().println(issued.path("token").asString());
@@ -85,8 +85,8 @@ final class TokenCommand {
     }
 
     @Command(description = "Lists the tokens that have not been revoked.")
-    void list(@Mixin ClientOptions cluster) throws IOException {
-        try (HarborClient client = cluster.connect()) {
+    void list(@Mixin ClientOptions cluster) throws IOException, InterruptedException {
+        try (HarborClient client = cluster.reach()) {
             JsonNode tokens = JsonMapper.shared().readTree(client.get(PATH)).path("tokens");
             PrintWriter out = spec.commandLine()
                     .getOut()
@@ -117,8 +117,8 @@ final class TokenCommand {
     int revoke(
             @Parameters(paramLabel = "ID", description = "As `token list` shows it.") String id,
             @Mixin ClientOptions cluster)
-            throws IOException {
-        try (HarborClient client = cluster.connect()) {
+            throws IOException, InterruptedException {
+        try (HarborClient client = cluster.reach()) {
             JsonNode revoked = JsonMapper.shared().readTree(client.delete(PATH + "/" + URLEncoder.encode(id, UTF_8)));
             spec.commandLine().getOut().println("Revoked " + describe(revoked) + ".");
             return reportUnconfirmed(revoked, spec.commandLine().getErr());
@@ -144,7 +144,7 @@ final class TokenCommand {
                             "%-12s  %-10s  %s%n", grant.id(), grant.role().label(), grant.name()));
             return;
         }
-        try (HarborClient client = cluster.connect()) {
+        try (HarborClient client = cluster.reach()) {
             tokens.letInto(client);
         }
         out.printf(

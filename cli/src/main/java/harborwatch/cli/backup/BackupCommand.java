@@ -64,7 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
         if (!(megabytesPerSecond > 0)) {
             throw new UserError("--mb-per-second must be above 0");
         }
-        try (HarborClient client = cluster.connect()) {
+        try (HarborClient client = cluster.reach()) {
             BackupFolder folder = open();
             try (var lock = FileChannel.open(folder.lock(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 if (lock.tryLock() == null) {

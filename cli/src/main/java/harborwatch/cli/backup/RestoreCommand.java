@@ -63,7 +63,7 @@ public final class RestoreCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         var folder = new BackupFolder(path, out::println);
         try (var source = new RestoreSource(folder, cluster.nodes());
-                HarborClient client = cluster.connect()) {
+                HarborClient client = cluster.reach()) {
             Manifest newest = source.newest();
             if (!skipsDamaged) {
                 requireIntact(newest, folder, out);

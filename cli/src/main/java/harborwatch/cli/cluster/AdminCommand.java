@@ -25,7 +25,7 @@ abstract class AdminCommand implements Callable<Integer> {
     abstract void run(Admin admin, PrintWriter out) throws IOException, InterruptedException;
 
     /** Nodes to turn to once those that the user named have stopped answering. */
-    List<URI> fallbacks(ClientOptions named) throws IOException {
+    List<URI> fallbacks(ClientOptions named) throws IOException, InterruptedException {
         return List.of();
     }
 
@@ -38,7 +38,7 @@ abstract class AdminCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
-        try (var admin = new Admin(cluster.connect(fallbacks(cluster)))) {
+        try (var admin = new Admin(cluster.reach(fallbacks(cluster)))) {
             run(admin, out);
         }
         out.flush();

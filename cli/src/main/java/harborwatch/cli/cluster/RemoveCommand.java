@@ -22,8 +22,8 @@ final class RemoveCommand extends AdminCommand {
 
     /** A removed node stops before it can say so. One that is down may have been removed too, and gets no token. */
     @Override
-    List<URI> fallbacks(ClientOptions named) throws IOException {
-        try (var admin = new Admin(named.connect())) {
+    List<URI> fallbacks(ClientOptions named) throws IOException, InterruptedException {
+        try (var admin = new Admin(named.reach())) {
             ClusterStatus status = admin.status();
             return status.node() != node
                     ? List.of()

@@ -98,6 +98,7 @@ final class FeedCommand implements Callable<Integer> {
         String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
         // A recording can wait, so a wrong address ends the command at once. Unanswered reports cannot.
         if (!Feed.hasUnanswered(spoolFor(path))) {
+            client.awaitNode();
             client.get("/v1/whoami");
         }
         try (Timeline timeline = options.timeline(file)) {

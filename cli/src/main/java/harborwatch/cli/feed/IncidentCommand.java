@@ -124,7 +124,7 @@ final class IncidentCommand implements Callable<Integer> {
                         extent.box().text(),
                         extent.period().from(),
                         extent.period().to());
-        try (HarborClient client = cluster.connect()) {
+        try (HarborClient client = cluster.reach()) {
             Retries.patiently(() -> {
                 client.download(path, PATIENCE, into);
                 return into;

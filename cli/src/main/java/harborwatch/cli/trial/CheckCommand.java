@@ -138,8 +138,8 @@ final class CheckCommand implements Callable<Integer> {
         }
     }
 
-    private Subject connect(List<Scenario> all, List<Scenario> own) throws IOException {
-        try (var probe = cluster.connect()) {
+    private Subject connect(List<Scenario> all, List<Scenario> own) throws IOException, InterruptedException {
+        try (var probe = cluster.reach()) {
             probe.get("/v1/cluster");
         }
         var access = new Access(cluster.nodes(), cluster.token(), cluster.tls());

@@ -42,7 +42,7 @@ final class SimulateCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         List<Scenario> coasts = load.coasts();
         PrintWriter out = spec.commandLine().getOut();
-        try (HarborClient client = cluster.connect()) {
+        try (HarborClient client = cluster.reach()) {
             client.get("/v1/whoami");
             Sender sender = client.sender(load.format());
             var broadcast = new Broadcast(coasts, sender, InstantSource.system());

@@ -142,6 +142,8 @@ final class RemoveCommandTest {
             boolean isPoll = exchange.getRequestMethod().equals("GET");
             int turn = isOrdered.getAndSet(isOrdered.get() || !isPoll) ? asked.getAndIncrement() : 0;
             byte[] body = (isPoll ? views[Math.min(turn, views.length - 1)] : "{}").getBytes(UTF_8);
+            exchange.getResponseHeaders().add("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().add("Cache-Control", "no-store");
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();

@@ -73,6 +73,14 @@ public final class HarborClient implements AutoCloseable {
         return node.resolve((prefix.isEmpty() ? "" : prefix.replaceFirst("/+$", "")) + pathAndQuery);
     }
 
+    /**
+     * Waits some 15 s while a proxy answers in place of the nodes, and throws if it still does. Call it before a request that is
+     * not to be repeated. It also throws if the token is refused, and leaves any other failure for that request to tell.
+     */
+    public void awaitNode() throws IOException, InterruptedException {
+        Retries.patiently(nodes::greet);
+    }
+
     /** Close it before this client. */
     public Sender sender(Format format) {
         return sender(format, InstantSource.system());

@@ -26,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
@@ -42,6 +43,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The nodes that a client knows, and which of them have failed it. Thread-safe. */
 final class Nodes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(5);
     private static final int ASKED_AT_ONCE = 3;
     private static final Executor AFTER_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
@@ -199,6 +201,35 @@ final class Nodes {
         } finally {
             isWanted.set(false);
             asked.keySet().forEach(attempt -> attempt.cancel(true));
+        }
+    }
+
+    /** Whether a node took the token. Throws if one refused it, or if a proxy answered and no node did. */
+    boolean greet() throws IOException {
+        var metProxy = new AtomicBoolean();
+        var metNode = new AtomicBoolean();
+        try {
+            return firstToAnswer(node -> {
+                HttpResponse<byte[]> reply;
+                try {
+                    reply = sendAsync(() -> request(node, "/v1/whoami").build(), GREETING_TIMEOUT)
+                            .get();
+                } catch (ExecutionException e) {
+                    throw new IOException("cannot connect", e);
+                }
+                if (replies.isNodesGreeting(reply)) {
+                    return true;
+                }
+                (ReplyCheck.nodesError(reply, reply.body()).isPresent() ? metNode : metProxy).set(true);
+                throw ReplyCheck.failure(reply, reply.body());
+            });
+        } catch (RefusedException | InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            if (metProxy.get() && !metNode.get()) {
+                throw e;
+            }
+            return false;
         }
     }
 

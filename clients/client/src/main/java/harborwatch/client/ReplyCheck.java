@@ -32,6 +32,16 @@ final class ReplyCheck {
         return !keepHeaders.contains(reply.uri().getAuthority());
     }
 
+    /** For a reply to {@code /v1/whoami}. Its body is known, so it tells a node even before any has shown its headers. */
+    boolean isNodesGreeting(HttpResponse<byte[]> reply) {
+        try {
+            return isSuccess(reply) && (hasNodesHeaders(reply)
+                    || JsonMapper.shared().readTree(reply.body()).has("role"));
+        } catch (JacksonException e) {
+            return false;
+        }
+    }
+
     /** What a reply that is no success means. It is a {@link RefusedException} only if a node says that asking again is no use. */
     static IOException failure(HttpResponse<?> reply, byte[] body) {
         int status = reply.statusCode();
@@ -48,7 +58,7 @@ final class ReplyCheck {
 
     /** Empty unless a node wrote the reply. Gateways write JSON errors too, but with other keys or other headers. */
     static Optional<String> nodesError(HttpResponse<?> reply, byte[] body) {
-        if (!forbidsSniffing(reply.headers()) || !has(reply.headers(), "Cache-Control", "no-store")) {
+        if (!hasNodesHeaders(reply)) {
             return Optional.empty();
         }
         try {
@@ -57,6 +67,10 @@ final class ReplyCheck {
         } catch (JacksonException e) {
             return Optional.empty();
         }
+    }
+
+    private static boolean hasNodesHeaders(HttpResponse<?> reply) {
+        return forbidsSniffing(reply.headers()) && has(reply.headers(), "Cache-Control", "no-store");
     }
 
     private static boolean forbidsSniffing(HttpHeaders headers) {

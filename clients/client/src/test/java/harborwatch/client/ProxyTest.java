@@ -127,6 +127,32 @@ class ProxyTest {
     }
 
     @ParameterizedTest
+    @FieldSource("OF_PROXIES")
+    void aCommandWaitsItOutBeforeItsOneRequest(Reply reply) throws Exception {
+        proxy.on(
+                "/v1/",
+                exchange -> (requests.incrementAndGet() == 1 ? reply : ofNode(200, "{\"role\":\"admin\"}"))
+                        .send(exchange));
+
+        client.awaitNode();
+
+        assertThat(requests).hasValue(2);
+    }
+
+    @Test
+    void butWaitsForNoNodeThatIsBusyOrHasLostItsHeaders() throws Exception {
+        List<Reply> replies = List.of(
+                ofNode(503, "{\"error\":\"starting\"}"),
+                new Reply(200, "{\"role\":\"admin\"}", Map.of()));
+        proxy.on("/v1/", exchange -> replies.get(requests.getAndIncrement()).send(exchange));
+
+        for (int asked = 1; asked <= replies.size(); asked++) {
+            client.awaitNode();
+            assertThat(requests).hasValue(asked);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {100_000, 4_000})
     void requestsAreCutToItsLimitOnBodies(int mostBytes) {
         proxy.on("/v1/observations", exchange -> save(exchange, mostBytes));
