@@ -9,6 +9,9 @@ import com.google.common.hash.Hashing;
  * by its address and its make, which errs toward signing a person out.
  */
 public record Browser(String host, String mark, String device) {
+    /** A program shows no mark, and shares its session with nothing. */
+    static final Browser NONE = new Browser("", "", "");
+
     public static Browser of(String host, String mark, String address, String userAgent) {
         return new Browser(host, digest(mark), digest(address + " " + userAgent));
     }

@@ -27,14 +27,15 @@ record Session(
     /**
      * @param page the address of the console that signed in
      * @param leap the registry's last at that time
-     * @param browser null if it showed no mark, as a program does not
+     * @param browser null if 0.13.0 wrote the row last
      */
     record Start(URI page, long leap, @Nullable Browser browser) {}
 
+    /** A session from before an upgrade may be in any browser. */
     boolean sharesBrowserWith(Session other) {
         Browser own = start == null ? null : start.browser;
         Browser theirs = other.start == null ? null : other.start.browser;
-        return subject.equals(other.subject) && own != null && theirs != null && own.mayBe(theirs);
+        return subject.equals(other.subject) && !Browser.NONE.equals(own) && !Browser.NONE.equals(theirs) && (own == null || theirs == null || own.mayBe(theirs));
     }
 
     static Session decode(String row) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -200,7 +201,7 @@ public final class Sessions {
                 refreshToken,
                 nowMs,
                 null,
-                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS)), browser));
+                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS)), Objects.requireNonNullElse(browser, Browser.NONE)));
         registry.update(Session.TABLE, Map.of(grant.hash(), session.encode()), Set.of())
                 .join();
         tokens.add(grant).join();

@@ -32,7 +32,9 @@ import java.net.URI;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -143,6 +145,23 @@ final class SessionsTest {
         assertThat(otherTabs).noneMatch(tokens::isValid);
         assertThat(elsewhere).allMatch(tokens::isValid);
         assertThat(tokens.isValid(relief)).isTrue();
+    }
+
+    @Test
+    void soItDoesThoseFromBeforeAnUpgradeWhichNameNoBrowser() {
+        Browser desk = Browser.of("one.example", "a", "10.0.0.1", "Firefox");
+        String program = signIn();
+        for (boolean isOwnOld : List.of(true, false)) {
+            String old = signIn(desk);
+            String row = Objects.requireNonNull(node.table(Session.TABLE).get(old));
+            node.update(Session.TABLE, Map.of(old, row.replaceFirst(",\"browser\":\\{.*?}", "")), Set.of()).join();
+            String fresh = signIn(desk);
+
+            sessions.signOut(grantOf(isOwnOld ? old : fresh)).join();
+
+            assertThat(List.of(old, fresh)).noneMatch(tokens::isValid);
+        }
+        assertThat(tokens.isValid(program)).isTrue();
     }
 
     @Test
