@@ -35,8 +35,9 @@ final class ReplyCheck {
     /** For a reply to {@code /v1/whoami}. Its body is known, so it tells a node even before any has shown its headers. */
     boolean isNodesGreeting(HttpResponse<byte[]> reply) {
         try {
-            return isSuccess(reply) && (hasNodesHeaders(reply)
-                    || JsonMapper.shared().readTree(reply.body()).has("role"));
+            return isSuccess(reply)
+                    && (hasNodesHeaders(reply)
+                            || JsonMapper.shared().readTree(reply.body()).has("role"));
         } catch (JacksonException e) {
             return false;
         }

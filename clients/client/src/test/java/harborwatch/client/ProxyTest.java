@@ -131,8 +131,8 @@ class ProxyTest {
     void aCommandWaitsItOutBeforeItsOneRequest(Reply reply) throws Exception {
         proxy.on(
                 "/v1/",
-                exchange -> (requests.incrementAndGet() == 1 ? reply : ofNode(200, "{\"role\":\"admin\"}"))
-                        .send(exchange));
+                exchange ->
+                        (requests.incrementAndGet() == 1 ? reply : ofNode(200, "{\"role\":\"admin\"}")).send(exchange));
 
         client.awaitNode();
 
@@ -141,9 +141,8 @@ class ProxyTest {
 
     @Test
     void butWaitsForNoNodeThatIsBusyOrHasLostItsHeaders() throws Exception {
-        List<Reply> replies = List.of(
-                ofNode(503, "{\"error\":\"starting\"}"),
-                new Reply(200, "{\"role\":\"admin\"}", Map.of()));
+        List<Reply> replies =
+                List.of(ofNode(503, "{\"error\":\"starting\"}"), new Reply(200, "{\"role\":\"admin\"}", Map.of()));
         proxy.on("/v1/", exchange -> replies.get(requests.getAndIncrement()).send(exchange));
 
         for (int asked = 1; asked <= replies.size(); asked++) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One live sender of AIS without times. Its messages wait here until its {@link LinkClock} can date them. */
@@ -25,6 +26,9 @@ final class AisLink implements Decoding.Holder {
     private static final long TOLD_AFTER_MS = 10_000;
     private static final Skip NO_MINUTE = Skip.damaged(
             "a backlog broke off before its end, so its times are not known; have the receiver add tag blocks");
+
+    private static final Skip NO_ORDER = Skip.damaged(
+            "old reports came in no order, so their times are not known; have the receiver add tag blocks");
 
     /** {@code index} is its place among the arrivals. */
     private record Held(int index, int ship, String place, LongConsumer onDated) {}
@@ -57,6 +61,15 @@ final class AisLink implements Decoding.Holder {
         long timeMs = clock.date(new Arrival(fix, arrivalMs));
         sender.setDraining(clock.isDraining());
         return timeMs;
+    }
+
+    /** Logs a report that only a guess has made late, which would else be stored with that time. True if so. */
+    boolean refuses(long timeMs, long arrivalMs, Supplier<String> place) {
+        boolean isGuess = clock.doubts(timeMs, arrivalMs);
+        if (isGuess) {
+            out.skip(NO_ORDER, place);
+        }
+        return isGuess;
     }
 
     void hold(Fix fix, long arrivalMs, boolean isUrgent, String place, LongConsumer onDated) {
@@ -104,7 +117,12 @@ final class AisLink implements Decoding.Holder {
         }
         if (verdict == Verdict.DATE) {
             long[] times = clock.dateBurst(arrivals, sinceMs);
-            held.forEach(each -> each.onDated.accept(times[each.index]));
+            for (Held each : held) {
+                if (urgentShips.contains(each.ship)
+                        || !refuses(times[each.index], arrivals.get(each.index).atMs(), each::place)) {
+                    each.onDated.accept(times[each.index]);
+                }
+            }
         } else {
             passUrgent();
             held.forEach(each -> out.skip(NO_MINUTE, each::place));

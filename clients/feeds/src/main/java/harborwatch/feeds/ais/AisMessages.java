@@ -206,7 +206,10 @@ final class AisMessages {
                 Undated message = undated(bits, source);
                 link.hold(message.fix, receivedMs, emergency(bits) != Emergency.NONE, place.get(), message.onDated);
             } else {
-                onDated(bits, source, link.date(fix(bits), receivedMs), place);
+                long timeMs = link.date(fix(bits), receivedMs);
+                if (emergency(bits) != Emergency.NONE || !link.refuses(timeMs, receivedMs, place)) {
+                    onDated(bits, source, timeMs, place);
+                }
             }
         } else if (receivedMs != NO_TIME) {
             onDated(bits, source, AisClock.timeOfFix(second(bits), receivedMs), place);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class LinkClock {
     private static final long PROGRESS_EVERY_MS = 10_000;
 
     private static final int MANY = 8;
+    private static final double SCATTERED_SHARE = 0.08;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
     record Arrival(Fix fix, long atMs) {}
@@ -44,6 +46,9 @@ final class LinkClock {
     /** Above zero only while a backlog comes in. */
     private long delayMs;
 
+    /** The last burst's seconds were in no order, so the minutes that were counted through them are guesses. */
+    private boolean isScattered;
+
     private long checkedAtMs;
     private long checkedDelayMs;
 
@@ -54,6 +59,11 @@ final class LinkClock {
 
     boolean isDraining() {
         return delayMs > 0;
+    }
+
+    /** Whether a time that was just given would make its report late, by no more than a guess. */
+    boolean doubts(long timeMs, long arrivalMs) {
+        return isScattered && arrivalMs - timeMs > Units.MAX_DELAY_MS;
     }
 
     long date(Arrival arrival) {
@@ -105,7 +115,9 @@ final class LinkClock {
                 heldUp += burst.get(i).atMs - sailedMs > Units.MAX_DELAY_MS ? 1 : 0;
             }
         }
-        if (!runsFast(burst, times) && 2 * heldUp <= corrections.size()) {
+        isScattered = stepsBack(times) > SCATTERED_SHARE * times.length;
+        boolean seemsLive = !runsFast(burst, times) || (isScattered && areAllRecent(burst));
+        if (seemsLive && 2 * heldUp <= corrections.size()) {
             return burst.stream().mapToLong(this::date).toArray();
         }
         // The burst need not be the whole backlog, and only the ships can tell in which minute it ends.
@@ -120,6 +132,22 @@ final class LinkClock {
         checkedDelayMs = nowMs - endOf(times);
         setDelay(checkedDelayMs, nowMs);
         return times;
+    }
+
+    private static long stepsBack(long[] times) {
+        return IntStream.range(1, times.length)
+                .filter(i -> times[i - 1] - times[i] > SPREAD_MS)
+                .count();
+    }
+
+    private boolean areAllRecent(List<Arrival> burst) {
+        return burst.stream()
+                .filter(each -> isTrusted(each.fix))
+                .allMatch(each -> isBySecond(each.fix, AisClock.timeOfFix(each.fix.second(), each.atMs)));
+    }
+
+    private static boolean isBySecond(Fix fix, long timeMs) {
+        return Math.floorMod(timeMs, Units.MINUTE) == fix.second() * 1000L;
     }
 
     private @Nullable Dated heardElsewhere(int ship) {
@@ -219,7 +247,7 @@ final class LinkClock {
     private long remember(Arrival arrival, long timeMs) {
         Fix fix = arrival.fix;
         if (fix.ship() != 0 && fix.second() < NO_SECOND) {
-            boolean bySecond = Math.floorMod(timeMs, Units.MINUTE) == fix.second() * 1000L;
+            boolean bySecond = isBySecond(fix, timeMs);
             lastFixes.put(fix.ship(), new Dated(fix, timeMs, bySecond, arrival.atMs - timeMs <= Units.MAX_DELAY_MS));
         }
         return timeMs;

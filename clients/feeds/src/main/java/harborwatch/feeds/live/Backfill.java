@@ -1,5 +1,6 @@
 package harborwatch.feeds.live;
 
+import com.google.common.util.concurrent.RateLimiter;
 import harborwatch.feeds.live.Forwarder.Answer;
 import harborwatch.feeds.live.Spool.Batch;
 import harborwatch.model.Observations;
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores reports that missed their time, as in an outage, as late positions. They wait in the spool, and go at a pace that leaves
@@ -21,6 +24,8 @@ import java.util.function.IntFunction;
 final class Backfill {
     static final long INTERVAL_MS = 250;
 
+    private static final Logger log = LoggerFactory.getLogger(Backfill.class);
+    private static final double WARNINGS_A_SECOND = 1.0 / 60;
     private static final int ROWS_AN_INTERVAL = 500;
     /** Those of a shard that is down must not hold up the others at once. */
     private static final int MOST_ROWS_IN_MEMORY = 50_000;
@@ -35,6 +40,7 @@ final class Backfill {
     private final Queue<Waiting> waiting = new LinkedBlockingQueue<>();
     private final AtomicLong rowsInMemory = new AtomicLong();
     private final AtomicLong stored = new AtomicLong();
+    private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
     private int allowance;
 
     Backfill(Spool spool, Function<Observations, CompletableFuture<IntFunction<Answer>>> sender, RefusalLog refusals) {
@@ -50,6 +56,16 @@ final class Backfill {
     /** The batch must stay in the spool until {@code onAnswered} is told that each of those rows is stored or logged. */
     void add(long number, BitSet rows, Consumer<Batch> onAnswered) {
         waiting.add(new Waiting(number, rows, onAnswered));
+    }
+
+    /** A sensor whose clock is slow has nothing refused, and yet no ship on the screen. */
+    void warnIfItCameLate(String sensor, long ageMs) {
+        if (ageMs > Verdict.LATE_AFTER_MS && warnings.tryAcquire()) {
+            log.warn(
+                    "came-late sensor={} age_s={} detail=\"it is stored, but moves no track; if this goes on, check the sensor's clock\"",
+                    sensor,
+                    ageMs / 1000);
+        }
     }
 
     long stored() {

@@ -276,6 +276,7 @@ final class Forwarder {
             } else if ((verdict == null || verdict == Verdict.LATE || verdict == Verdict.OVERLOAD)
                     && canBeStoredLate(batch, rows, row, ageMs)) {
                 batch.overdue.set(places.applyAsInt(row));
+                backfill.warnIfItCameLate(rows.sensor[row], ageAsItCameMs(batch, ageMs));
             } else if (verdict == null) {
                 refusals.addObservation("unknown", answer.detail, rows, row);
             } else if (inDoubt && (verdict.ignoresRepeats() || ageMs > SURELY_REMEMBERED_MS)) {
@@ -314,8 +315,12 @@ final class Forwarder {
                 && rows.identity[row] != Identity.NONE
                 && !UntrackedReport.is(rows, row)
                 && ageMs > Verdict.LATE_AFTER_MS - CLOCKS_DIFFER_MS
-                && ageMs - (time.elapsedMs() - batch.elapsedMs) < LONGEST_BACKLOG_MS
+                && ageAsItCameMs(batch, ageMs) < LONGEST_BACKLOG_MS
                 && backfill.hasRoom();
+    }
+
+    private long ageAsItCameMs(Pending batch, long ageMs) {
+        return ageMs - (time.elapsedMs() - batch.elapsedMs);
     }
 
     private void settle(@Nullable Batch spooled, int count) {

@@ -94,6 +94,30 @@ final class BacklogTest {
         assertTrueTimes(sail(20, 2, 120, at -> Math.max(at, 100_000)));
     }
 
+    /** A hub greets a new link with each ship's last report, in any order. What is dated back by a guess must not be kept as late. */
+    @ParameterizedTest(name = "up to {0} s old, seed {1}")
+    @CsvSource({"25, 1", "25, 2", "25, 3", "55, 1", "55, 2", "55, 3", "180, 1", "180, 2", "180, 3"})
+    void aHubsLastReportsAreNotDatedBackByAGuess(int oldestS, int seed) throws Exception {
+        var random = new SplittableRandom(seed);
+        long openedMs = 200_000;
+        for (int ship = 1; ship <= 40; ship++) {
+            long atMs = openedMs - random.nextInt(oldestS) * 1000L;
+            link.add(openedMs, ais(ship, atMs, atMs));
+        }
+        int sent = 40 + addReports(40, 2, 220, at -> at > openedMs ? at : -1);
+        run();
+
+        node.timeByLatitude.forEach((latE7, timeMs) -> {
+            double trueS = Degrees.fromE7(latE7) % 1 * Units.DEGREE_OF_LATITUDE / SPEED_MPS;
+            if (oldestS < 30 || trueS > 200.5 || timeMs < Heard.NOON + openedMs - Units.MAX_DELAY_MS) {
+                assertThat((timeMs - Heard.NOON) / 1000.0).isCloseTo(trueS, within(1.0));
+            }
+        });
+        Path log = spool.resolve("refused.jsonl");
+        int refused = Files.exists(log) ? Files.readAllLines(log).size() : 0;
+        assertThat(node.timeByLatitude).hasSize(sent - (oldestS < 30 ? 0 : refused));
+    }
+
     @ParameterizedTest
     @CsvSource({"45", "60", "120", "600"})
     void aReceiverThatWasOffHasNoBacklog(int offS) throws Exception {

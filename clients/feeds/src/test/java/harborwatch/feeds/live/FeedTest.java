@@ -195,6 +195,24 @@ final class FeedTest {
         assertThat(Feed.hasUnanswered(spool)).isFalse();
     }
 
+    @Test
+    void aSensorWhoseClockIsSlowIsNamedInTheLog() throws Exception {
+        var rows = new Observations();
+        rows.setIdentity(rows.add("cape", 0, System.currentTimeMillis() - 300_000, DEGREE, DEGREE), "mmsi:240000002");
+        node.verdictByLatitude = _ -> Verdict.LATE;
+        var logged = new ByteArrayOutputStream();
+        PrintStream err = System.err;
+
+        System.setErr(new PrintStream(logged, true, UTF_8));
+        try {
+            runToEnd(feed -> feed.submit(rows, false));
+        } finally {
+            System.setErr(err);
+        }
+
+        assertThat(logged.toString(UTF_8)).contains("came-late sensor=cape");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"udp", "tcp-listen"})
     void aSenderThatIsNotAllowedCancelsNothing(String scheme) throws Exception {

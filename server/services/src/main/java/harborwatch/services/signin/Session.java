@@ -35,7 +35,10 @@ record Session(
     boolean sharesBrowserWith(Session other) {
         Browser own = start == null ? null : start.browser;
         Browser theirs = other.start == null ? null : other.start.browser;
-        return subject.equals(other.subject) && !Browser.NONE.equals(own) && !Browser.NONE.equals(theirs) && (own == null || theirs == null || own.mayBe(theirs));
+        return subject.equals(other.subject)
+                && !Browser.NONE.equals(own)
+                && !Browser.NONE.equals(theirs)
+                && (own == null || theirs == null || own.mayBe(theirs));
     }
 
     static Session decode(String row) {

@@ -201,7 +201,10 @@ public final class Sessions {
                 refreshToken,
                 nowMs,
                 null,
-                new Session.Start(page, Leaps.lastIn(registry.table(Tables.LEAPS)), Objects.requireNonNullElse(browser, Browser.NONE)));
+                new Session.Start(
+                        page,
+                        Leaps.lastIn(registry.table(Tables.LEAPS)),
+                        Objects.requireNonNullElse(browser, Browser.NONE)));
         registry.update(Session.TABLE, Map.of(grant.hash(), session.encode()), Set.of())
                 .join();
         tokens.add(grant).join();

@@ -154,7 +154,8 @@ final class SessionsTest {
         for (boolean isOwnOld : List.of(true, false)) {
             String old = signIn(desk);
             String row = Objects.requireNonNull(node.table(Session.TABLE).get(old));
-            node.update(Session.TABLE, Map.of(old, row.replaceFirst(",\"browser\":\\{.*?}", "")), Set.of()).join();
+            node.update(Session.TABLE, Map.of(old, row.replaceFirst(",\"browser\":\\{.*?}", "")), Set.of())
+                    .join();
             String fresh = signIn(desk);
 
             sessions.signOut(grantOf(isOwnOld ? old : fresh)).join();
