@@ -11,3 +11,6 @@ Any text but `mmsi:` and `icao:` in lower case was hashed as an identity of its 
 
 What is stored is not rewritten. A query also asks for the text as it was typed and for the usual capitals (`TypedIdentity.spellings`), and a name that was stored under another spelling counts until it is replaced.
 A track or an alert that is open under another spelling during the upgrade keeps it, and its craft gets a new one.
+
+At first, an upgrade parted a craft that was spelt so from its track, and left its alert behind, where no cancellation reached it. A worker now also puts into form what it takes over, and what an older node passes on (`OldSpellingsTest`, `RestoredAlertsTest`).
+See also [what is left while the releases are mixed](old-spelling-doubles-during-upgrade.md).

@@ -1,6 +1,7 @@
 package harborwatch.alerts;
 
 import com.google.common.collect.Comparators;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
@@ -502,6 +503,13 @@ final class Case {
         return Sections.read("an alert's case", new ByteReader(encoded), RULE);
     }
 
+    /** Releases up to 0.13.0 kept an identity as it was spelt, and its craft must still be able to cancel. */
+    private long inOneForm(long key) {
+        return alert.identity != null && key == Identity.keyOf(alert.identity)
+                ? TypedIdentity.keyInOneForm(key, alert.identity)
+                : key;
+    }
+
     static Case decode(byte[] bytes, @Nullable Alert published) {
         Sections sections = sectionsOf(bytes);
         ByteReader held = sections.reader(HELD);
@@ -527,9 +535,9 @@ final class Case {
 
         ByteReader names = sections.reader(NAMES);
         found.source = names.getString();
-        found.calledAs = names.getLong();
-        found.sends = names.getLong();
-        found.given = names.getLong();
+        found.calledAs = found.inOneForm(names.getLong());
+        found.sends = found.inOneForm(names.getLong());
+        found.given = found.inOneForm(names.getLong());
 
         found.witnesses.read(sections.reader(WITNESSES));
         if (sections.has(CANCELLED)) {

@@ -5,7 +5,9 @@ import static harborwatch.model.Emergency.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.alerts.Coast.Ship;
+import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
@@ -43,6 +45,25 @@ final class RestoredAlertsTest {
                                 .toList());
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCallThatAnEarlierReleaseKeptInCapitalsCanBeCancelled(boolean hasCase) {
+        String spelt = "MMSI:240000123";
+        coast.tell(0, word(true, "dsc", 300));
+        AlertDraft draft = coast.only().draft();
+        draft.identity = spelt;
+        var kept = new Case(draft);
+        kept.calledAs = Identity.keyOf(spelt);
+        kept.published = draft.toAlert();
+        coast = new Coast();
+        coast.tell(0, new AlertCommand.Restore(kept.published, hasCase ? kept.encode() : new byte[0]));
+        coast.pass(2_000);
+
+        coast.tell(0, new Hear(new Signal(Signal.Type.CANCELLATION, NONE, "dsc", SHIP, coast.nowMs, coast.nowMs, null, null), "feed"));
+
+        assertThat(coast.only().isActive()).isFalse();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts an identity into its one form, however a person has typed it or a sender has spelt it. */
 public final class TypedIdentity {
@@ -30,6 +31,17 @@ public final class TypedIdentity {
     /** For every identity that enters. A sender's report is never refused for its identity, so one that is malformed stays as it is. */
     public static String inOneForm(String sent) {
         return isSurelyInForm(sent) ? sent : read(sent).orElse(sent);
+    }
+
+    /** The key of its one form, for an identity that a release up to 0.13.0 may have let in. A packed one has no text. */
+    public static long keyInOneForm(long key, @Nullable String text) {
+        String form = text == null ? null : inOneForm(text);
+        return form == null || form.equals(text) ? key : Identity.keyOf(form);
+    }
+
+    /** The text that goes with {@link #keyInOneForm}. */
+    public static @Nullable String textInOneForm(long keyInOneForm, @Nullable String text) {
+        return text == null || !Identity.needsText(keyInOneForm) ? null : inOneForm(text);
     }
 
     /** Its one form, and the spellings under which releases up to 0.13.0 are likely to have stored it. */

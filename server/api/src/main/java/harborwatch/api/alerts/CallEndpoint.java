@@ -9,7 +9,6 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.ObservationRules;
-import harborwatch.model.TypedIdentity;
 import harborwatch.model.UnknownKeys;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
@@ -125,7 +124,7 @@ public final class CallEndpoint implements Endpoints {
                 name(entry, "sensor"),
                 place != null && !entry.hasNonNull("identity")
                         ? null
-                        : TypedIdentity.inOneForm(name(entry, "identity")),
+                        : name(entry, "identity"),
                 milliseconds(entry, "time", latestMs),
                 latestMs,
                 place,

@@ -1,5 +1,6 @@
 package harborwatch.model.alert;
 
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
@@ -40,6 +41,7 @@ public record Signal(
     }
 
     public Signal {
+        identity = identity == null ? null : TypedIdentity.inOneForm(identity);
         if ((type == Type.CALL) == (emergency == Emergency.NONE) || (identity == null && place == null)) {
             throw new IllegalArgumentException(
                     "a signal needs an identity or a place, and an emergency only if it is a call: " + type);

@@ -1,5 +1,6 @@
 package harborwatch.tracking.state;
 
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
@@ -198,7 +199,7 @@ public final class Unread {
     private void list(TrackRows rows, int row, long nowMs, Position place) {
         int entry = row + 1;
         ids[entry] = rows.id(row);
-        identities[entry] = rows.identity(row);
+        identities[entry] = TypedIdentity.keyInOneForm(rows.identity(row), rows.identityText(row));
         nextNamed[entry] = identities[entry] == Identity.NONE ? -1 : chainOfIdentity(identities[entry]);
         double eastMps = rows.eastMps(row);
         double northMps = rows.northMps(row);
