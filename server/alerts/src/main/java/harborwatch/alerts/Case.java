@@ -1,12 +1,12 @@
 package harborwatch.alerts;
 
 import com.google.common.collect.Comparators;
-import harborwatch.model.TypedIdentity;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Sections;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCodec;
 import harborwatch.model.alert.AlertDraft;

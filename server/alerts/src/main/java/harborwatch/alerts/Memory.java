@@ -1,10 +1,10 @@
 package harborwatch.alerts;
 
-import harborwatch.model.TypedIdentity;
 import harborwatch.model.ByteReader;
 import harborwatch.model.Identity;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand.Recall;
 import harborwatch.model.alert.AlertCommand.Restore;
@@ -57,7 +57,8 @@ record Memory(Tables tables, Canceller canceller) {
     /** An earlier release's backup does not say when the last call was made, so no cancellation from before now may end it. */
     private static Case guess(Alert alert, long nowMs) {
         var guessed = new Case(alert.draft());
-        guessed.calledAs = alert.identity() == null ? Identity.NONE : Identity.keyOf(TypedIdentity.inOneForm(alert.identity()));
+        guessed.calledAs =
+                alert.identity() == null ? Identity.NONE : Identity.keyOf(TypedIdentity.inOneForm(alert.identity()));
         guessed.saidMs = guessed.stands() ? nowMs : alert.raisedMs();
         if (alert.on() == Cause.DISTRESS) {
             guessed.source = Objects.requireNonNullElse(alert.sensor(), "");

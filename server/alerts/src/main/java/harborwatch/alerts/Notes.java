@@ -22,6 +22,7 @@ final class Notes {
     private static final int MOST_REMARKS = 100;
 
     private static final String OF_A_KIND = "The emergency ";
+    private static final String SOME_DROPPED = "The system's oldest notes on this alert have made room for newer ones.";
 
     static final long RESENT_WITHIN_MS = 60_000;
 
@@ -120,9 +121,13 @@ final class Notes {
         List<Note> remarks = alert.notes.stream().filter(Notes::isSystems).toList();
         if (remarks.size() > MOST_REMARKS) {
             remarks.stream()
-                    .filter(note -> !note.text().startsWith(OF_A_KIND))
+                    .filter(note ->
+                            !note.text().startsWith(OF_A_KIND) && !note.text().equals(SOME_DROPPED))
                     .findFirst()
-                    .ifPresent(alert.notes::remove);
+                    .ifPresent(oldest -> {
+                        alert.notes.remove(oldest);
+                        var _ = remark(SOME_DROPPED, nowMs);
+                    });
         }
     }
 

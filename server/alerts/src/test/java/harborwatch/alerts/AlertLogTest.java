@@ -136,6 +136,7 @@ final class AlertLogTest {
         numbered("FIRE ", 300).forEach(text -> call(SHIP, DISTRESS, text));
 
         assertThat(notes()).hasSize(200).containsAll(before).endsWith("dsc heard: FIRE 299");
+        assertThat(notes()).filteredOn(note -> note.contains("made room")).hasSize(1);
     }
 
     @Test

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.alerts.Coast.Ship;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
-import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertCommand.Hear;
+import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Signal;
 import java.util.Random;
@@ -61,7 +61,11 @@ final class RestoredAlertsTest {
         coast.tell(0, new AlertCommand.Restore(kept.published, hasCase ? kept.encode() : new byte[0]));
         coast.pass(2_000);
 
-        coast.tell(0, new Hear(new Signal(Signal.Type.CANCELLATION, NONE, "dsc", SHIP, coast.nowMs, coast.nowMs, null, null), "feed"));
+        coast.tell(
+                0,
+                new Hear(
+                        new Signal(Signal.Type.CANCELLATION, NONE, "dsc", SHIP, coast.nowMs, coast.nowMs, null, null),
+                        "feed"));
 
         assertThat(coast.only().isActive()).isFalse();
     }

@@ -122,9 +122,7 @@ public final class CallEndpoint implements Endpoints {
                 type,
                 type == Signal.Type.CALL ? emergencyOf(label) : Emergency.NONE,
                 name(entry, "sensor"),
-                place != null && !entry.hasNonNull("identity")
-                        ? null
-                        : name(entry, "identity"),
+                place != null && !entry.hasNonNull("identity") ? null : name(entry, "identity"),
                 milliseconds(entry, "time", latestMs),
                 latestMs,
                 place,

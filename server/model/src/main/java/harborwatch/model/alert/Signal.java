@@ -1,11 +1,11 @@
 package harborwatch.model.alert;
 
-import harborwatch.model.TypedIdentity;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.UntrackedReport;
 import org.jspecify.annotations.Nullable;
 

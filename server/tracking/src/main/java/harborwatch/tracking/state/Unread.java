@@ -1,11 +1,11 @@
 package harborwatch.tracking.state;
 
-import harborwatch.model.TypedIdentity;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.Verdict;
 import harborwatch.tracking.filtering.Sweep;
 import harborwatch.tracking.geometry.Offset;
