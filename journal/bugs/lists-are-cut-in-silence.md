@@ -15,6 +15,6 @@ Each limit on a reply was then looked at. Zones, emergencies, alerts, the audit 
 | `/v1/sensors` | a node's ledger | `more` |
 | `/v1/tracks/{id}` | 100 merged tracks, 24 hours | `more`, `trail_from` |
 | `/v1/history?name=` | 100 identities | Status 400, as for so many `identity` |
-| `/v1/observations?track=` | 1,000 merged tracks | A gap |
+| `/v1/observations?track=` | 1,000 merged tracks | A gap, up to the present |
 
 One limit remains, and is only documented: a playback by identity follows up to 1,000 of that identity's tracks in a quarter of an hour.

@@ -5,6 +5,7 @@ import harborwatch.history.observations.CopiedObservations;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Squares;
+import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -33,12 +34,19 @@ final class ObservationSearch {
             shards.renewed().ask(query).forEach(page::takeTracksFrom);
         }
         if (query.tracks().size() > MAX_TRACKS) {
-            // Further tracks may have been merged into it.
+            // Further tracks may have been merged into it. A gap that began at the oldest time would move that to its end.
             page = page.lacking(new Period(
-                    Math.max(page.oldest(), asked.after().time()),
-                    page.through().time()));
+                    Math.max(page.oldest() + 1, asked.after().time()),
+                    Math.min(page.through().time(), presentOf(shards) + Verdict.FUTURE_AFTER_MS)));
         }
         return kept.addTo(page, asked.with(query.tracks(), asked.limit()));
+    }
+
+    private static long presentOf(Past shards) {
+        return shards.ask(new Question.Tracks(new long[0], 0, 0, 0)).stream()
+                .mapToLong(Answer::logTime)
+                .max()
+                .orElseThrow();
     }
 
     private static LongSet withMerged(Past shards, LongSet survivors, long from) {
