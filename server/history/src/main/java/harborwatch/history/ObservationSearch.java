@@ -34,7 +34,8 @@ final class ObservationSearch {
             shards.renewed().ask(query).forEach(page::takeTracksFrom);
         }
         if (query.tracks().size() > MAX_TRACKS) {
-            // Further tracks may have been merged into it. A gap that began at the oldest time would move that to its end.
+            // Further tracks may have been merged into it. A gap that began at the oldest time would move that to its
+            // end.
             page = page.lacking(new Period(
                     Math.max(page.oldest() + 1, asked.after().time()),
                     Math.min(page.through().time(), presentOf(shards) + Verdict.FUTURE_AFTER_MS)));

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
+import harborwatch.history.gaps.Period;
+import harborwatch.history.observations.Cursor;
+import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.Bbox;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
@@ -16,9 +19,6 @@ import harborwatch.model.SearchText.Match;
 import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.history.gaps.Period;
-import harborwatch.history.observations.Cursor;
-import harborwatch.history.observations.ObservationQuery;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -398,8 +398,11 @@ class HistoryTest {
         first.rows().add("ais", 1, START, 390_000_000, 230_000_000);
         first.tracks().add(1);
         run(1, now -> IntStream.rangeClosed(1, 1_002).forEach(id -> sail(0, id, now)));
-        run(1, _ -> IntStream.rangeClosed(2, 1_002)
-                .forEach(id -> node.shards.get(0).updates.setMergedInto(update(0, id, Status.MERGED, 1, 23, 0), 1)));
+        run(
+                1,
+                _ -> IntStream.rangeClosed(2, 1_002)
+                        .forEach(id ->
+                                node.shards.get(0).updates.setMergedInto(update(0, id, Status.MERGED, 1, 23, 0), 1)));
         run(60, now -> sail(0, 1, now));
         var withNoEnd = new ObservationQuery(
                 Cursor.before(0), Cursor.before(1L << 62), LongSet.of(1), Identity.NONE, "", Bbox.WORLD, 10);

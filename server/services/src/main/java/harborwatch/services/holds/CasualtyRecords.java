@@ -1,5 +1,6 @@
 package harborwatch.services.holds;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Chunk;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -43,6 +45,9 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
     private static final int MOST_BUNDLES = 10_000;
     private static final int ALERTS_AT_ONCE = 100;
     private static final int ROWS_OF_A_BLOCK = 5_000;
+
+    /** Sensors with more casualties than are copied at once have a queue and room apart, so that a broken one costs no other's. */
+    private static final String FLOODS = "floods";
 
     /** Reads of history. Both block. */
     record Source(
@@ -69,39 +74,49 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
      * @param reachMs for how long the replicas keep observations
      */
     void copy(List<Alert> distress, boolean areAll, Source source, long nowMs, long reachMs) {
-        // A later report may yet arrive, so what follows this is copied again next time.
-        long finalMs = nowMs - Gaps.LATEST_MS;
-        long dueBefore = finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4);
         List<Alert> behind = distress.stream()
                 .filter(alert -> (alert.track() != 0 || alert.identity() != null)
-                        && copiedUntil(alert) < Math.min(finalMs, endOf(alert)))
+                        && copiedUntil(alert) < Math.min(nowMs - Gaps.LATEST_MS, endOf(alert)))
+                .toList();
+        Map<String, Long> bySensor =
+                behind.stream().collect(Collectors.groupingBy(CasualtyRecords::sensorOf, Collectors.counting()));
+        Map<Boolean, List<Alert>> byFlood = behind.stream()
+                .collect(Collectors.partitioningBy(
+                        alert -> bySensor.getOrDefault(sensorOf(alert), 0L) > ALERTS_AT_ONCE));
+        byFlood.forEach((isFlood, some) -> copyIfDue(some, isFlood ? FLOODS : Bundle.ALL, source, nowMs, reachMs));
+        Set<String> gone = Sets.difference(
+                        registry.table(TABLE).keySet(),
+                        distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
+                .immutableCopy();
+        if (areAll && !gone.isEmpty()) {
+            registry.update(TABLE, Map.of(), gone).join();
+        }
+    }
+
+    private void copyIfDue(List<Alert> behind, String payer, Source source, long nowMs, long reachMs) {
+        // A later report may yet arrive, so what follows this is copied again next time.
+        long finalMs = nowMs - Gaps.LATEST_MS;
+        List<Alert> next = behind.stream()
                 .sorted(Comparator.comparingLong(this::copiedUntil))
                 .limit(ALERTS_AT_ONCE)
                 .toList();
-        var progress = new HashMap<String, String>();
         // All go along with one that is due, so that they share its file.
-        if (!behind.isEmpty() && copiedUntil(behind.getFirst()) <= dueBefore) {
-            var found = new TrackedObservations();
-            for (Alert alert : behind) {
-                var span = new Period(copiedUntil(alert) + 1, Math.min(nowMs, endOf(alert)));
-                queriesFor(alert, span, source)
-                        .forEach(query -> ObservationPage.forEach(
-                                query, source.observations, page -> found.addAll(page, 0, page.size())));
-                progress.put(
-                        keyOf(alert),
-                        Json.MAPPER.writeValueAsString(new Progress(alert.track(), Math.min(finalMs, span.to()))));
-            }
-            save(found);
+        if (next.isEmpty() || copiedUntil(next.getFirst()) > finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4)) {
+            return;
         }
-        Set<String> gone = !areAll
-                ? Set.of()
-                : Sets.difference(
-                                registry.table(TABLE).keySet(),
-                                distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
-                        .immutableCopy();
-        if (!progress.isEmpty() || !gone.isEmpty()) {
-            registry.update(TABLE, progress, gone).join();
+        var found = new TrackedObservations();
+        var progress = new HashMap<String, String>();
+        for (Alert alert : next) {
+            var span = new Period(copiedUntil(alert) + 1, Math.min(nowMs, endOf(alert)));
+            queriesFor(alert, span, source)
+                    .forEach(query -> ObservationPage.forEach(
+                            query, source.observations, page -> found.addAll(page, 0, page.size())));
+            progress.put(
+                    keyOf(alert),
+                    Json.MAPPER.writeValueAsString(new Progress(alert.track(), Math.min(finalMs, span.to()))));
         }
+        save(found, payer);
+        registry.update(TABLE, progress, Set.of()).join();
     }
 
     /** A track has the radar's plots too, and an identity the late positions and the calls, which are on no track. */
@@ -126,7 +141,7 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
                 ObservationQuery.MAX_LINES);
     }
 
-    private void save(TrackedObservations found) {
+    private void save(TrackedObservations found, String payer) {
         TrackedObservations all = ObservationPage.inOrder(found);
         List<TrackedObservations> blocks = IntStream.iterate(
                         0, from -> from < all.size(), from -> from + ROWS_OF_A_BLOCK)
@@ -135,14 +150,16 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
                 .toList();
         overflow.add(
                 Bundle.Kind.CASUALTIES,
-                Bundle.ALL,
+                payer,
                 blocks,
                 block -> new Period(block.rows().time[0], block.rows().time[block.size() - 1]),
                 CopiedObservations::encode);
-        List<Bundle> kept = overflow.touching(Bundle.Kind.CASUALTIES, new Period(0, Long.MAX_VALUE));
+        List<Bundle> kept = overflow.touching(Bundle.Kind.CASUALTIES, new Period(0, Long.MAX_VALUE)).stream()
+                .filter(bundle -> bundle.payer().equals(payer))
+                .toList();
         List<Bundle> surplus = Stream.concat(
                         kept.stream().limit(Math.max(0, kept.size() - MOST_BUNDLES)),
-                        overflow.surplus(Bundle.Kind.CASUALTIES, Bundle.ALL).stream())
+                        overflow.surplus(Bundle.Kind.CASUALTIES, payer).stream())
                 .distinct()
                 .toList();
         if (!surplus.isEmpty()) {
@@ -166,6 +183,10 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
 
     private static long endOf(Alert alert) {
         return Math.min(DistressHolds.endOf(alert), Long.MAX_VALUE - HOUR_MS) + HOUR_MS;
+    }
+
+    private static String sensorOf(Alert alert) {
+        return Strings.nullToEmpty(alert.sensor());
     }
 
     private static String keyOf(Alert alert) {

@@ -17,8 +17,10 @@ import harborwatch.model.alert.Priority;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,7 +32,7 @@ class CasualtyRecordsTest {
     private static final String CASUALTY = "mmsi:240000123";
 
     private final FakeNode registry = new FakeNode();
-    private final FakeDisks disks = new FakeDisks(registry, 3, 1 << 20);
+    private FakeDisks disks = new FakeDisks(registry, 3, 1 << 20);
     private final TrackedObservations saved = new TrackedObservations();
     private long now = START;
 
@@ -64,6 +66,37 @@ class CasualtyRecordsTest {
                         held.stream().flatMap(seq -> List.of(seq, seq).stream()).toList());
         assertThat(expired(LongSet.of(9), Identity.NONE)).isEmpty();
         assertThat(disks.on(2).all()).hasSizeLessThan(20);
+    }
+
+    @Test
+    void oneSensorsFloodOfCallsNeitherHoldsUpNorPushesOutAnothersCasualty() {
+        disks = new FakeDisks(registry, 3, 1 << 15);
+        var calls = new ArrayList<Alert>(List.of(callOn(7, "dsc")));
+        var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
+        var random = new Random(1);
+        for (int minute = 0; minute < 120; minute += 5, now += 5 * MINUTE) {
+            report("radar", minute, 7, false);
+            on(1).copy(calls, true, source, now, REACH);
+            for (int more = 0; more < 110; more++) {
+                long track = 100 + calls.size();
+                calls.add(callOn(track, "broken"));
+                // Long names make the flood fill its room.
+                int row = saved.rows().add("broken", track, now, random.nextInt(1 << 29), random.nextInt(1 << 29));
+                saved.rows().setIdentity(row, "x:" + new BigInteger(300, random).toString(36));
+                saved.tracks().add(track);
+            }
+        }
+
+        assertThat(expired(LongSet.of(7), Identity.NONE))
+                .isEqualTo(LongStream.range(0, 10).map(step -> 5 * step).boxed().toList());
+        assertThat(expired(LongSet.of(101), Identity.NONE)).isEmpty();
+    }
+
+    private Alert callOn(long track, String sensor) {
+        var call = new AlertDraft(track, Cause.DISTRESS, Priority.EMERGENCY, now, new Alert.Origin(0, 1, now));
+        call.track = track;
+        call.sensor = sensor;
+        return call.toAlert();
     }
 
     private CasualtyRecords on(int node) {
