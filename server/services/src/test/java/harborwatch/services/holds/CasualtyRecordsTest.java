@@ -78,7 +78,7 @@ class CasualtyRecordsTest {
             report("radar", minute, 7, false);
             on(1).copy(calls, true, source, now, REACH);
             for (int more = 0; more < 110; more++) {
-                long track = 100 + calls.size();
+                long track = 100L + calls.size();
                 calls.add(callOn(track, "broken"));
                 // Long names make the flood fill its room.
                 int row = saved.rows().add("broken", track, now, random.nextInt(1 << 29), random.nextInt(1 << 29));
