@@ -1,7 +1,9 @@
 package harborwatch.client;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
+import java.net.http.HttpRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -103,12 +105,17 @@ public final class HarborClient implements AutoCloseable {
 
     /** Stores positions that are up to a day old, such as satellite AIS. If it throws, some may have been stored. */
     public Receipt sendLate(Observations positions) throws IOException {
-        return LatePositions.send(this, positions, false);
+        return LatePositions.send(this, positions, false, false);
     }
 
     /** The same, but a shard that is down or busy fails only its own rows. They have no verdict, and must be sent again. */
     public Receipt offerLate(Observations positions) throws IOException {
-        return LatePositions.send(this, positions, true);
+        return LatePositions.send(this, positions, true, false);
+    }
+
+    /** The same, for reports that were sent as observations and got no answer. Those that were saved then are not stored again. */
+    public Receipt resendAsLate(Observations reports) throws IOException {
+        return LatePositions.send(this, reports, true, true);
     }
 
     public Alerts alerts() {
@@ -165,6 +172,13 @@ public final class HarborClient implements AutoCloseable {
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
     public byte[] post(String path, byte[] body) throws IOException {
         return call("POST", path, BodyPublishers.ofByteArray(body));
+    }
+
+    byte[] post(String path, byte[] body, boolean isResent) throws IOException {
+        return nodes.firstToAnswer(node -> {
+            HttpRequest.Builder request = nodes.request(node, path).POST(BodyPublishers.ofByteArray(body));
+            return nodes.call(node, isResent ? request.header(ObservationFormat.RESENT_HEADER, "1") : request, CALL_TIMEOUT);
+        });
     }
 
     /** Like {@link #post}, for what is urgent and safe to repeat. A node that is silent for a second is not waited for. */

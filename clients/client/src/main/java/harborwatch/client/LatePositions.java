@@ -18,7 +18,7 @@ final class LatePositions {
 
     private LatePositions() {}
 
-    static Receipt send(HarborClient client, Observations rows, boolean isPartial) throws IOException {
+    static Receipt send(HarborClient client, Observations rows, boolean isPartial, boolean isResent) throws IOException {
         var receipt = new Receipt(rows.size());
         int lines = LINES_A_REQUEST;
         for (int from = 0; from < rows.size(); ) {
@@ -27,7 +27,7 @@ final class LatePositions {
             var body = new ByteArrayOutputStream();
             ObservationJson.write(part, body);
             try {
-                byte[] reply = client.post("/v1/late-positions?partial=" + isPartial, body.toByteArray());
+                byte[] reply = client.post("/v1/late-positions?partial=" + isPartial, body.toByteArray(), isResent);
                 note(JsonMapper.shared().readTree(reply), from, part.size(), receipt);
                 from += part.size();
             } catch (TooLargeException e) {

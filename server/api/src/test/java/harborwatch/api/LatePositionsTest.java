@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
+import harborwatch.model.TrackedObservations;
+import harborwatch.history.gaps.Gaps;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.services.fakes.FakeNode;
@@ -29,8 +33,11 @@ final class LatePositionsTest {
 
     private final FakeNode node = new FakeNode();
     private final List<AlertCommand> heard = new CopyOnWriteArrayList<>();
+    private final TrackedObservations savedInTime = new TrackedObservations();
+    private final List<Integer> storedLatitudes = new CopyOnWriteArrayList<>();
     private final LatePositionEndpoint endpoint = new LatePositionEndpoint(
-            LatePositionsTest::store,
+            this::store,
+            query -> CompletableFuture.completedFuture(new ObservationPage(savedInTime, query.through(), 0, Gaps.NONE, 0)),
             () -> CELLS,
             new LastKnown(node, InstantSource.system()),
             commands -> {
@@ -82,11 +89,29 @@ final class LatePositionsTest {
         }
     }
 
+    @Test
+    void aReportThatAnUnansweredAttemptHadSavedIsNotStoredAgain() throws IOException {
+        long timeMs = System.currentTimeMillis() - 120_000;
+        savedInTime.rows().add("ais", 1, timeMs, DEGREE, DEGREE);
+        savedInTime.tracks().add(7);
+        String body = IntStream.of(1, 2)
+                .mapToObj(seq -> "{'sensor':'ais','seq':%d,'time':%d,'lat':%1$d,'lon':1,'identity':'uas:1'}\n".formatted(seq, timeMs))
+                .collect(Collectors.joining())
+                .replace('\'', '"');
+
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, body).header(ObservationFormat.RESENT_HEADER, "1"));
+        }
+
+        assertThat(storedLatitudes).containsExactly(2 * DEGREE);
+    }
+
     private static boolean isDown(long leaf) {
         return CELLS.ownerOf(leaf) == 1;
     }
 
-    private static CompletableFuture<Outcome> store(Observations rows) {
+    private CompletableFuture<Outcome> store(Observations rows) {
+        Arrays.stream(rows.latE7, 0, rows.size()).forEach(storedLatitudes::add);
         return Arrays.stream(Cells.leavesOf(rows)).anyMatch(LatePositionsTest::isDown)
                 ? CompletableFuture.failedFuture(new IOException("shard 1 gave no answer in time"))
                 : CompletableFuture.completedFuture(new Outcome(List.of()));

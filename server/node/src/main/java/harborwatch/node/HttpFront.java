@@ -203,6 +203,7 @@ final class HttpFront implements AutoCloseable {
                 bearings,
                 new LatePositionEndpoint(
                         batch -> data.router().submit(Submit.UNKNOWN_SENDER, batch),
+                        data.history()::observations,
                         data.router()::cells,
                         lastKnown,
                         desk,

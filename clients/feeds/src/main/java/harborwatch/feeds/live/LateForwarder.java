@@ -59,7 +59,7 @@ final class LateForwarder {
             var request = new Observations();
             Iterables.limit(waiting, ROWS_A_REQUEST).forEach(row -> request.add(row.batch.rows, row.index));
             try {
-                IntFunction<Answer> answers = Answer.byRow(client.offerLate(request));
+                IntFunction<Answer> answers = Answer.byRow(isResending ? client.resendAsLate(request) : client.offerLate(request));
                 int left = 0;
                 for (int line = 0; line < request.size(); line++) {
                     Row row = waiting.remove();
@@ -95,6 +95,7 @@ final class LateForwarder {
     private final Lane positions = new Lane();
     private final Lane retries = new Lane();
     private final Map<String, Aid> aids = new Recent<>(MOST_AIDS);
+    private volatile boolean isResending;
 
     LateForwarder(HarborClient client, InstantSource clock, CallForwarder calls) {
         this.client = client;
@@ -108,7 +109,13 @@ final class LateForwarder {
         return store(rows);
     }
 
-    CompletableFuture<IntFunction<Answer>> store(Observations rows) {
+    /** For reports that missed their time as observations. A feed has either these, or only late ones. */
+    CompletableFuture<IntFunction<Answer>> resend(Observations rows) {
+        isResending = true;
+        return store(rows);
+    }
+
+    private CompletableFuture<IntFunction<Answer>> store(Observations rows) {
         var batch = new Batch(rows);
         if (rows.size() == 0) {
             batch.result.complete(List.<Answer>of()::get);

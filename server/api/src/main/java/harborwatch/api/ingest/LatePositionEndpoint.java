@@ -8,6 +8,10 @@ import harborwatch.api.http.Params;
 import harborwatch.api.http.Permits;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
+import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.ObservationFormat;
+import java.util.Set;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Condition;
@@ -48,6 +52,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record LatePositionEndpoint(
         Function<Observations, CompletableFuture<Outcome>> store,
+        Function<ObservationQuery, CompletableFuture<ObservationPage>> history,
         Supplier<CellMap> cells,
         LastKnown lastKnown,
         AlertDesk desk,
@@ -64,6 +69,7 @@ public record LatePositionEndpoint(
         var posts = new Permits(POSTS_AT_ONCE);
         routes.post("/v1/late-positions", Access.WRITE, MOST_BYTES, request -> {
             boolean isPartial = Params.flag(request, "partial");
+            boolean isResent = request.request().headers().contains(ObservationFormat.RESENT_HEADER);
             UnknownKeys unknown = Params.unknownKeys(request);
             Runnable release = posts.acquire(request);
             request.addEndHandler(_ -> release.run());
@@ -73,22 +79,24 @@ public record LatePositionEndpoint(
                             new JsonBody(Params.body(request), unknown).read(),
                             Routes.caller(request),
                             isPartial,
+                            isResent,
                             unknown),
                     reply -> Replies.json(request, reply));
         });
     }
 
     /** A sender that has not asked for a partial answer would take the lines in {@code again} for saved. */
-    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial, UnknownKeys unknown) {
+    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial, boolean isResent, UnknownKeys unknown) {
         long nowMs = clock.millis();
         screen(lines, caller, nowMs);
         Observations rows = lines.batch();
         CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
+        CompletableFuture<Set<Integer>> known = isResent ? new SavedInTime(history).among(rows) : CompletableFuture.completedFuture(Set.of());
         for (int row = 0; row < rows.size(); row++) {
             rows.seq[row] = seqOf(rows, row);
             UntrackedReport.setLate(rows, row, nowMs);
         }
-        return storeByShard(rows)
+        return known.thenCompose(saved -> storeByShard(rows, saved))
                 .thenComposeAsync(left -> {
                     if (!left.isEmpty() && !isPartial) {
                         throw new ApiException(503, "the cluster cannot take all of these now; send them again");
@@ -110,11 +118,12 @@ public record LatePositionEndpoint(
     }
 
     /** Gives the rows that may not be stored. */
-    private CompletableFuture<SortedSet<Integer>> storeByShard(Observations rows) {
+    private CompletableFuture<SortedSet<Integer>> storeByShard(Observations rows, Set<Integer> saved) {
         CellMap map = cells.get();
         long[] leaves = Cells.leavesOf(rows);
         var left = new ConcurrentSkipListSet<Integer>();
         return CompletableFuture.allOf(IntStream.range(0, rows.size())
+                        .filter(row -> !saved.contains(row))
                         .boxed()
                         .collect(Collectors.groupingBy(row -> map.ownerOf(leaves[row])))
                         .values()

@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * Asks for the first {@code limit} observations beyond {@code after}, up to and including {@code through}.
  *
  * @param tracks empty for any
- * @param identities empty for any; else the keys of one identity's spellings, of which the observation itself carries one
+ * @param identities empty for any; else keys, such as those of one identity's spellings, of which the observation itself carries one
  * @param sensor empty for any
  * @param onlyLate only late positions are wanted. A node of 0.12.0 gives the others too.
  */
