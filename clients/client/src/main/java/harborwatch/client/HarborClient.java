@@ -3,12 +3,12 @@ package harborwatch.client;
 import harborwatch.model.Bbox;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
-import java.net.http.HttpRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -177,7 +177,8 @@ public final class HarborClient implements AutoCloseable {
     byte[] post(String path, byte[] body, boolean isResent) throws IOException {
         return nodes.firstToAnswer(node -> {
             HttpRequest.Builder request = nodes.request(node, path).POST(BodyPublishers.ofByteArray(body));
-            return nodes.call(node, isResent ? request.header(ObservationFormat.RESENT_HEADER, "1") : request, CALL_TIMEOUT);
+            return nodes.call(
+                    node, isResent ? request.header(ObservationFormat.RESENT_HEADER, "1") : request, CALL_TIMEOUT);
         });
     }
 

@@ -18,7 +18,8 @@ final class LatePositions {
 
     private LatePositions() {}
 
-    static Receipt send(HarborClient client, Observations rows, boolean isPartial, boolean isResent) throws IOException {
+    static Receipt send(HarborClient client, Observations rows, boolean isPartial, boolean isResent)
+            throws IOException {
         var receipt = new Receipt(rows.size());
         int lines = LINES_A_REQUEST;
         for (int from = 0; from < rows.size(); ) {

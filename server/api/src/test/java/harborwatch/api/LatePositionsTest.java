@@ -3,13 +3,13 @@ package harborwatch.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.ingest.LatePositionEndpoint;
-import harborwatch.model.CellMap;
-import harborwatch.model.Cells;
-import harborwatch.model.TrackedObservations;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.observations.ObservationPage;
+import harborwatch.model.CellMap;
+import harborwatch.model.Cells;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
+import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
@@ -37,7 +37,8 @@ final class LatePositionsTest {
     private final List<Integer> storedLatitudes = new CopyOnWriteArrayList<>();
     private final LatePositionEndpoint endpoint = new LatePositionEndpoint(
             this::store,
-            query -> CompletableFuture.completedFuture(new ObservationPage(savedInTime, query.through(), 0, Gaps.NONE, 0)),
+            query -> CompletableFuture.completedFuture(
+                    new ObservationPage(savedInTime, query.through(), 0, Gaps.NONE, 0)),
             () -> CELLS,
             new LastKnown(node, InstantSource.system()),
             commands -> {
@@ -95,12 +96,14 @@ final class LatePositionsTest {
         savedInTime.rows().add("ais", 1, timeMs, DEGREE, DEGREE);
         savedInTime.tracks().add(7);
         String body = IntStream.of(1, 2)
-                .mapToObj(seq -> "{'sensor':'ais','seq':%d,'time':%d,'lat':%1$d,'lon':1,'identity':'uas:1'}\n".formatted(seq, timeMs))
+                .mapToObj(seq -> "{'sensor':'ais','seq':%d,'time':%d,'lat':%1$d,'lon':1,'identity':'uas:1'}\n"
+                        .formatted(seq, timeMs))
                 .collect(Collectors.joining())
                 .replace('\'', '"');
 
         try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
-            server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, body).header(ObservationFormat.RESENT_HEADER, "1"));
+            server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, body)
+                    .header(ObservationFormat.RESENT_HEADER, "1"));
         }
 
         assertThat(storedLatitudes).containsExactly(2 * DEGREE);

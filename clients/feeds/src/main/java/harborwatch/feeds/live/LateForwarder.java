@@ -59,7 +59,8 @@ final class LateForwarder {
             var request = new Observations();
             Iterables.limit(waiting, ROWS_A_REQUEST).forEach(row -> request.add(row.batch.rows, row.index));
             try {
-                IntFunction<Answer> answers = Answer.byRow(isResending ? client.resendAsLate(request) : client.offerLate(request));
+                IntFunction<Answer> answers =
+                        Answer.byRow(isResending ? client.resendAsLate(request) : client.offerLate(request));
                 int left = 0;
                 for (int line = 0; line < request.size(); line++) {
                     Row row = waiting.remove();

@@ -10,14 +10,13 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
-import harborwatch.model.ObservationFormat;
-import java.util.Set;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.UnknownKeys;
 import harborwatch.model.UntrackedReport;
@@ -36,6 +35,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -86,12 +86,14 @@ public record LatePositionEndpoint(
     }
 
     /** A sender that has not asked for a partial answer would take the lines in {@code again} for saved. */
-    private CompletableFuture<ObjectNode> save(Submission lines, Grant caller, boolean isPartial, boolean isResent, UnknownKeys unknown) {
+    private CompletableFuture<ObjectNode> save(
+            Submission lines, Grant caller, boolean isPartial, boolean isResent, UnknownKeys unknown) {
         long nowMs = clock.millis();
         screen(lines, caller, nowMs);
         Observations rows = lines.batch();
         CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
-        CompletableFuture<Set<Integer>> known = isResent ? new SavedInTime(history).among(rows) : CompletableFuture.completedFuture(Set.of());
+        CompletableFuture<Set<Integer>> known =
+                isResent ? new SavedInTime(history).among(rows) : CompletableFuture.completedFuture(Set.of());
         for (int row = 0; row < rows.size(); row++) {
             rows.seq[row] = seqOf(rows, row);
             UntrackedReport.setLate(rows, row, nowMs);

@@ -54,8 +54,10 @@ record SavedInTime(Function<ObservationQuery, CompletableFuture<ObservationPage>
         Set<Key> unseen = IntStream.range(0, rows.size())
                 .mapToObj(row -> Key.of(rows, row))
                 .collect(Collectors.toCollection(HashSet::new));
-        ObservationPage.forEach(query, part -> history.apply(part).join(), found -> IntStream.range(0, found.size())
-                .forEach(row -> unseen.remove(Key.of(found.rows(), row))));
+        ObservationPage.forEach(
+                query,
+                part -> history.apply(part).join(),
+                found -> IntStream.range(0, found.size()).forEach(row -> unseen.remove(Key.of(found.rows(), row))));
         return IntStream.range(0, rows.size())
                 .filter(row -> !unseen.contains(Key.of(rows, row)))
                 .boxed()

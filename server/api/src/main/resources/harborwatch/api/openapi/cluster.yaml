@@ -120,6 +120,7 @@ paths:
         - {name: complete_from, in: query, schema: {type: integer, format: int64}}
         - {name: backup_format, in: query, description: 'With `table-tokens`. If it is 1, a cluster from before 0.7.0 refuses tokens that it does not know.', schema: {type: integer}}
         - {name: backup_time, in: query, description: 'Needed, except with `gaps` and `table-tokens`.', schema: {type: integer, format: int64}}
+        - {name: part, in: query, deprecated: true, description: It has no effect. Commands before 0.9.0 send it., schema: {type: integer}}
       requestBody:
         required: true
         content:
