@@ -50,6 +50,7 @@ A ship remembers a boat that scans saw with her, once her own echo fades. But fa
 | Fewer scans of company, and no merge in the first seconds | 8; 3; 4 |
 
 In these a boat keeps 70 to 250 m off for 90 s or more, under a radar that scans in 2 to 4 s. Harsher scenes [still fail often](bugs/ship-in-shadow-stays-in-doubt.md).
+The last step put more ships on the screen twice in storms, so it now holds only while both have had a plot within 12 s. That gave back about four of the 1,000.
 Looking about every 4 s gained two scenes, and was not kept. Plots rougher than a third of the gap prove no company on a hull's line, or a split hull is live twice.
 
 ## A ship heard every six minutes

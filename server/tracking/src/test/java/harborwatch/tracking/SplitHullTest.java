@@ -34,6 +34,34 @@ class SplitHullTest {
         assertThat(shareOfTimeWithTwo(84, 0.8)).isGreaterThan(0.95);
     }
 
+    /** A scan that misses one of the two can seem to show a hull's middle. */
+    @Test
+    void aBoatCloseAheadOfANamedShipIsMostlyLive() {
+        int live = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var desk = new Desk();
+            var random = new Random(7_919L * seed);
+            for (int now = 0; now < SECONDS; now++) {
+                desk.play(now, now + 1, second -> {
+                    for (int aheadM = 0; aheadM <= 90 && second % 3 == 0; aheadM += 90) {
+                        if (random.nextInt(10) > 0) {
+                            double eastM = SPEED_MPS * second + aheadM + 15 * random.nextGaussian();
+                            desk.report("radar", eastM, 15 * random.nextGaussian());
+                            desk.stateError(15);
+                        }
+                    }
+                    if (second % 10 == 0) {
+                        desk.fix("ais", "mmsi:240000101", SPEED_MPS * second, 0, (float) SPEED_MPS, 90);
+                        desk.stateError(10);
+                    }
+                });
+                live += now >= SETTLED_S && desk.liveRows().size() == 2 ? 1 : 0;
+            }
+        }
+
+        assertThat((double) live / (SEEDS * (SECONDS - SETTLED_S))).isGreaterThan(0.7);
+    }
+
     private static double shareOfTimeWithTwo(double apartM, double splitShare) {
         int withTwo = 0;
         for (int seed = 0; seed < SEEDS; seed++) {

@@ -287,7 +287,9 @@ public final class Encounters {
 
     /** For the moments before a ship is found to have faded. Her last few scans alone would make the two one. */
     public static boolean wereLongSeenTogether(Track ship, Track boat, Tracks tracks) {
-        return !Hull.isKnownLong(ship) && scansTogether(ship, boat, tracks) >= SCANS_TOGETHER_IN_LINE;
+        return tracks.clock.nowMs() - Math.min(ship.sight.timeMs, boat.sight.timeMs) < SHIP_LOOKS_MS
+                && !Hull.isKnownLong(ship)
+                && scansTogether(ship, boat, tracks) >= SCANS_TOGETHER_IN_LINE;
     }
 
     private static int scansTogether(Track named, Track other, Tracks tracks) {

@@ -29,6 +29,8 @@ class ShortfallsTest {
     @Test
     void asManyObjectsAreLiveInAStormAsBeforeTracksCouldBeUnconfirmed() {
         assertThat(STORM.get().completeness()).isGreaterThan(0.997);
+        // That storm is a mild one.
+        assertThat(play("tessaly-storm", 4_000, 120, 9_304).completeness()).isGreaterThan(0.997);
     }
 
     @KnownBug("f7-nameless-drones-off-screen")

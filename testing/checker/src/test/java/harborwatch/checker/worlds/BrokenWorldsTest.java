@@ -64,6 +64,17 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, seed, names);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "7304820,craft-0 radar-1 receiver-0 split-plots",
+        "7301613,craft-1 misses radar-0 split-plots",
+        "7302346,comes-and-goes craft-12 radar-0 split-plots",
+        "7304250,craft-5 radar-0 split-plots"
+    })
+    void soIsOneThatHasLongLainInDoubtOrHasHardlyShownItsMiddle(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @KnownBug("f4-small-worlds-break")
     @ParameterizedTest
     @CsvSource({
@@ -275,13 +286,13 @@ class BrokenWorldsTest {
 
     @KnownBug("hull-split-in-most-scans")
     @ParameterizedTest
-    @ValueSource(longs = {903, 2_101_316})
+    @ValueSource(longs = 2_101_316)
     void aHullThatLiesAtRestAndIsMostlySplitIsLiveOnce(long seed) {
         aHullThatFourScansInFiveSplitIsLiveOnce(seed);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {302, 430, 840, 1903})
+    @ValueSource(longs = {302, 430, 840, 903, 1903})
     void aHullThatFourScansInFiveSplitIsLiveOnce(long seed) {
         assertThat(new WorldRun(Recipe.of(seed), Variant.PLAIN).judge().breaches())
                 .noneMatch(breach -> breach.symptom() == Symptom.TWICE);
