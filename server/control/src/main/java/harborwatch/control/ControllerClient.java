@@ -73,10 +73,21 @@ public final class ControllerClient implements Registry {
      * Any failure but a {@link Refusal} leaves it unknown.
      */
     public CompletableFuture<Void> submit(Request request) {
-        if (!mayAsk.getAsBoolean()) {
-            return CompletableFuture.failedFuture(new IOException(NO_ANSWER));
-        }
-        return ask(request, GIVE_UP_AFTER_MS).thenCompose(_ -> copy.spread()).thenAccept(_ -> {});
+        return commit(request).thenCompose(_ -> copy.spread()).thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> append(String table, Map<String, String> rows) {
+        return commit(new Request.EditTable(new Change.TableEdit(table, rows, Set.of())))
+                .thenRun(() -> {
+                    var _ = copy.spread();
+                });
+    }
+
+    private CompletableFuture<Void> commit(Request request) {
+        return mayAsk.getAsBoolean()
+                ? ask(request, GIVE_UP_AFTER_MS)
+                : CompletableFuture.failedFuture(new IOException(NO_ANSWER));
     }
 
     /** Callers share one request, but only until it is sent. */

@@ -75,6 +75,19 @@ final class ControllerClientTest implements Peers {
         assertThat(asked).isEmpty();
     }
 
+    @Test
+    void anAppendDoesNotWaitForANodeThatHasFrozen() throws InterruptedException {
+        responders.put("state-news", (_, _) -> new CompletableFuture<>());
+        CompletableFuture<Void> updated = client.update("sectors", Map.of("north", "new"), Set.of());
+        asked.take().complete(0L);
+        CompletableFuture<Void> appended = client.append("audit", Map.of("1", "put north"));
+        assertThat(appended).isNotDone();
+        asked.take().complete(0L);
+
+        assertThat(appended).succeedsWithin(PATIENCE);
+        assertThat(updated).isNotDone();
+    }
+
     @Override
     public int self() {
         return 1;

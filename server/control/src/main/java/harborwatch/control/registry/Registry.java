@@ -40,6 +40,14 @@ public interface Registry {
             String table, Map<String, String> puts, Set<String> removals, List<Expected> expected);
 
     /**
+     * An {@link #update} that does not wait for the other nodes' copies, which takes a while if one of them is frozen. It is for
+     * rows that are only read after a {@link #sync}.
+     */
+    default CompletableFuture<Void> append(String table, Map<String, String> rows) {
+        return update(table, rows, Set.of());
+    }
+
+    /**
      * Completes once this node's copy holds all that was committed before the call. It fails within 2 s if the
      * controller has no leader that can commit.
      */

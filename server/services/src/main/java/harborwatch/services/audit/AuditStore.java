@@ -110,7 +110,7 @@ public final class AuditStore {
 
     /** Takes each as JSON, by its id. */
     public CompletableFuture<Void> add(Map<String, String> rows) {
-        return makeRoom().thenCompose(_ -> registry.update(TABLE, rows, Set.of()));
+        return makeRoom().thenCompose(_ -> registry.append(TABLE, rows));
     }
 
     /** Throws if this doer's recent audit events have filled their room, since the only other way is to lose some. */
