@@ -26,6 +26,6 @@ On three real nodes, 12 ships crossed a strip in a silence of 30 s. The strip wa
 
 ## What it costs
 
-- A former shape stays in the zone's row until the next put, and counts toward the 48 MiB. A put that would not fit drops its former shapes. The last shape is kept, and 16,000 edges of those before it.
+- A former shape stays in the zone's row, and counts toward the 48 MiB. Once three quarters of that are used, the oldest are [trimmed](bugs/former-shapes-fill-room-of-zones.md). A put that would not fit drops its own. The last shape is kept, and 16,000 edges of those before it.
 - An identical put gives a redrawn zone a new `ETag` once its former shapes are 15 minutes old.
 - A time that is over 5 s ahead of a worker's is passed over, so a wrong clock blinds no rule. If the zone is not put again, that time later cuts the ways that span it, once.

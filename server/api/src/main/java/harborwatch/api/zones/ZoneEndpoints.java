@@ -16,6 +16,7 @@ import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.zones.Allowance;
 import harborwatch.services.zones.Editions;
+import harborwatch.services.zones.FormerShapeTrimmer;
 import harborwatch.services.zones.Fields;
 import harborwatch.services.zones.OrderListing;
 import harborwatch.services.zones.ShapeJson;
@@ -54,12 +55,14 @@ public final class ZoneEndpoints implements Endpoints {
     private final Registry registry;
     private final Editions editions;
     private final AlertDesk desk;
+    private final FormerShapeTrimmer trimmer;
     private final Allowance allowance = new Allowance(Allowance.MOST);
 
     public ZoneEndpoints(Registry registry, Editions editions, AlertDesk desk) {
         this.registry = registry;
         this.editions = editions;
         this.desk = desk;
+        trimmer = new FormerShapeTrimmer(registry, () -> editions.get().book());
     }
 
     public static Optional<String> nameOf(Registry registry, String zone) {
@@ -157,7 +160,10 @@ public final class ZoneEndpoints implements Endpoints {
                                 request,
                                 CompletableFuture.allOf()
                                         .thenCompose(_ -> write(request, checked.puts, Set.of()))
-                                        .whenComplete((_, _) -> allowance.onDecided(checked.puts.keySet())),
+                                        .whenComplete((_, _) -> allowance.onDecided(checked.puts.keySet()))
+                                        .whenComplete((_, _) -> {
+                                            var _ = trimmer.trim();
+                                        }),
                                 _ -> Replies.json(request, new Saved(checked.puts.size(), checked.unknownKeys)))));
     }
 

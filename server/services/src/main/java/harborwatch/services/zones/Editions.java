@@ -38,7 +38,7 @@ public final class Editions implements Supplier<Edition> {
     private static final Logger LOG = LoggerFactory.getLogger(Editions.class);
 
     /** Well within one entry of the controller's log. */
-    private static final int MOST_CHARS_OF_A_PUT = 16 << 20;
+    static final int MOST_CHARS_OF_A_PUT = 16 << 20;
 
     private record Compiled(Table source, Edition edition) {}
 

@@ -54,6 +54,10 @@ public enum Shelf {
         return prefix + id;
     }
 
+    String idOf(String key) {
+        return key.substring(prefix.length());
+    }
+
     public boolean has(String key) {
         return key.startsWith(prefix);
     }
@@ -121,7 +125,7 @@ public enum Shelf {
 
     public static Order orderOf(String key, String value) {
         Shelf shelf = ZONES.has(key) ? ZONES : WATCH_LISTS;
-        String id = key.substring(shelf.prefix.length());
+        String id = shelf.idOf(key);
         JsonNode json = Json.MAPPER.readTree(jsonOf(value));
         return shelf == ZONES ? zoneOf(id, json, value) : OrderJson.storedWatchList(id, json);
     }

@@ -18,7 +18,15 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import com.google.common.collect.Maps;
+import harborwatch.alerts.rules.Rulebook;
+import harborwatch.control.registry.Table;
+import harborwatch.model.Names;
+import harborwatch.services.fakes.FakeNode;
 import java.util.Map;
 import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +84,34 @@ final class EditionsTest {
         assertThat(slim.history().formerShapes()).isEmpty();
         assertThat(slim.history().sinceMs()).isEqualTo(Map.of(Cause.ENTER, START_MS));
         assertThat(slim.rules()).isEqualTo(zoneOf(puts.get(KEY)).rules());
+    }
+
+    @Test
+    void soDoThoseOfOtherZonesTheOldestFirst() {
+        var registry = new FakeNode();
+        var rows = new HashMap<String, String>();
+        // Each fills a change of its own.
+        byte[] noise = new byte[2 << 20];
+        new Random(1).nextBytes(noise);
+        String padded = feature(600, "").replace("\"rules", "\"note\":\"" + Base64.getEncoder().encodeToString(noise) + "\",\"rules");
+        for (String id : List.of("older", "newer")) {
+            nowMs += 1_000;
+            rows.put("zone/" + id, editions.pack(Shelf.ZONES, id, Json.MAPPER.readTree(padded), pack(500, "", null)));
+        }
+        var book = new Rulebook(Maps.transformEntries(rows, Shelf::orderOf).values(), Names.NONE);
+        var trimmer = new FormerShapeTrimmer(registry, () -> book);
+        registry.update(Tables.ORDERS, rows, Set.of()).join();
+        trimmer.trim().join();
+        assertThat(registry.table(Tables.ORDERS)).isEqualTo(rows);
+
+        long free = Registry.MAX_CHARS_OF_ORDERS - Editions.MOST_CHARS_OF_A_PUT - Table.copyOf(rows).chars();
+        registry.update(Tables.ORDERS, Map.of("list/full", "x".repeat((int) free)), Set.of()).join();
+        trimmer.trim().join();
+
+        Zone older = (Zone) Shelf.orderOf("zone/older", registry.table(Tables.ORDERS).get("zone/older"));
+        assertThat(older.history()).isEqualTo(book.zone("older").history().withoutShapes());
+        assertThat(older.rules()).isEqualTo(book.zone("older").rules());
+        assertThat(registry.table(Tables.ORDERS).get("zone/newer")).isSameAs(rows.get("zone/newer"));
     }
 
     @Test

@@ -1,0 +1,9 @@
+# The former shapes of redrawn zones could fill the room for zones and watch lists
+
+- State: fixed
+- Kind: rules
+- Found by: an independent test of the zones' history
+- Test: `EditionsTest.soDoThoseOfOtherZonesTheOldestFirst`
+
+A former shape takes three times the room of its compressed JSON, and stayed until its own zone was next put. On a real node, 24 zones of 90,000 vertices were each redrawn once. The 34th zone was then refused, where about 100 fit.
+After a put that leaves less than a quarter of the room, `FormerShapeTrimmer` now takes the oldest from the other zones. That gives those zones a new `ETag`.
