@@ -275,10 +275,11 @@ final class Whereabouts {
         return isNearPairs;
     }
 
-    /** The next way begins here. */
+    /** The next way begins here. A track is also published again with no new report, which tells nothing of when that was sent. */
     void noteJudged(long nowMs) {
+        long firstJudgedMs = hasLast && lastMs == pose.timeMs ? lastJudgedMs : nowMs;
         beginAt(pose);
-        lastJudgedMs = nowMs;
+        lastJudgedMs = firstJudgedMs;
     }
 
     /**

@@ -472,6 +472,23 @@ final class EvidenceTest {
         }
     }
 
+    /** The ship crosses the strip from 5 to 15 s, which is put there at 20 s. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aTrackThatIsPublishedAgainAfterAPutHasNotBeenReportedSince(boolean isRedrawn, boolean isTakenOver) {
+        ship.northM = -200;
+        lookout.orderAt(-60, strip(isRedrawn ? Cause.ENTER : Cause.EXIT, 90_000, 93_000));
+        lookout.runUntil(0, 100, _ -> {});
+        lookout.orderAt(20, strip(Cause.ENTER, -100, 3_000));
+        if (isTakenOver) {
+            lookout.takeOver();
+        }
+        lookout.repeatAt(25);
+        lookout.runUntil(200, 100, second -> ship.northM = 20 * second - 200);
+
+        assertThat(lookout.raised).isEmpty();
+    }
+
     @Test
     void aShipJustOverTheEdgeOfAZoneThatIsRedrawnStillLeavesIt() {
         lookout.order(zone(circle(100, 1e6), rule(Cause.EXIT, Schedule.ALWAYS, Map.of())));

@@ -183,6 +183,13 @@ final class Lookout implements Alerter {
         patrol.step(none, applied, new Heirs(none, List.of(), Fleet.UNKNOWN), msAt(time));
     }
 
+    /** A step that publishes every track again with no new report, as when it begins to coast. */
+    void repeatAt(double time) {
+        putOrdersAt(time);
+        TrackRows same = committed.rows();
+        patrol.step(same, applied, new Heirs(same, List.of(), fleet), msAt(time));
+    }
+
     /** Updates every track at each interval, once the script has had the time. */
     void runUntil(double lastSecond, double everyS, DoubleConsumer script) {
         for (; second <= lastSecond; second += everyS) {
