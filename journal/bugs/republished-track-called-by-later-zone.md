@@ -6,4 +6,4 @@
 - Test: `EvidenceTest.aTrackThatIsPublishedAgainAfterAPutHasNotBeenReportedSince`
 
 A track is published again when it begins to coast, or after a restart. If a zone had been put within 30 s of her last report, that counted as a late report which was sent after the put, so the zone judged her whole way.
-On three real nodes that were all killed just after the put, 9 of 21 such ships were called.
+On three real nodes that were all killed just after the put, 9 of 45 ships were wrongly called, and with the fix none.

@@ -512,6 +512,19 @@ final class RuleAlertsTest {
         assertThat(coast.active()).extracting(Alert::track).containsExactly(staying.id);
     }
 
+    @Test
+    @KnownBug("late-redrawn-zone-misses-ship")
+    void soItDoesByARedrawnZone() {
+        order(zone(1_500, Cause.ENTER));
+        withhold(zone(0, Cause.ENTER));
+        sailing(0, SHIP, -500).ends();
+        coast.pass(180_000);
+        coast.rules[0] = coast.rules[1];
+        coast.step();
+
+        assertThat(byRules()).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void andOneWarningNamesThePeriodSinceOtherRulesCannotCatchUp(boolean forgets) {

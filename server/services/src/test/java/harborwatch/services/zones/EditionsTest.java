@@ -3,15 +3,20 @@ package harborwatch.services.zones;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import harborwatch.alerts.rules.Order.Zone;
+import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.ZoneHistory.FormerShape;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Table;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.Names;
 import harborwatch.model.alert.Cause;
 import harborwatch.services.Json;
+import harborwatch.services.fakes.FakeNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,14 +25,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import com.google.common.collect.Maps;
-import harborwatch.alerts.rules.Rulebook;
-import harborwatch.control.registry.Table;
-import harborwatch.model.Names;
-import harborwatch.services.fakes.FakeNode;
-import java.util.Map;
 import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,8 @@ final class EditionsTest {
         // Each fills a change of its own.
         byte[] noise = new byte[2 << 20];
         new Random(1).nextBytes(noise);
-        String padded = feature(600, "").replace("\"rules", "\"note\":\"" + Base64.getEncoder().encodeToString(noise) + "\",\"rules");
+        String padded = feature(600, "")
+                .replace("\"rules", "\"note\":\"" + Base64.getEncoder().encodeToString(noise) + "\",\"rules");
         for (String id : List.of("older", "newer")) {
             nowMs += 1_000;
             rows.put("zone/" + id, editions.pack(Shelf.ZONES, id, Json.MAPPER.readTree(padded), pack(500, "", null)));
@@ -104,11 +105,15 @@ final class EditionsTest {
         trimmer.trim().join();
         assertThat(registry.table(Tables.ORDERS)).isEqualTo(rows);
 
-        long free = Registry.MAX_CHARS_OF_ORDERS - Editions.MOST_CHARS_OF_A_PUT - Table.copyOf(rows).chars();
-        registry.update(Tables.ORDERS, Map.of("list/full", "x".repeat((int) free)), Set.of()).join();
+        long free = Registry.MAX_CHARS_OF_ORDERS
+                - Editions.MOST_CHARS_OF_A_PUT
+                - Table.copyOf(rows).chars();
+        registry.update(Tables.ORDERS, Map.of("list/full", "x".repeat((int) free)), Set.of())
+                .join();
         trimmer.trim().join();
 
-        Zone older = (Zone) Shelf.orderOf("zone/older", registry.table(Tables.ORDERS).get("zone/older"));
+        Zone older =
+                (Zone) Shelf.orderOf("zone/older", registry.table(Tables.ORDERS).get("zone/older"));
         assertThat(older.history()).isEqualTo(book.zone("older").history().withoutShapes());
         assertThat(older.rules()).isEqualTo(book.zone("older").rules());
         assertThat(registry.table(Tables.ORDERS).get("zone/newer")).isSameAs(rows.get("zone/newer"));
