@@ -3,7 +3,6 @@ package harborwatch.services.zones;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.ZoneHistory.FormerShape;
@@ -99,7 +98,11 @@ final class EditionsTest {
             nowMs += 1_000;
             rows.put("zone/" + id, editions.pack(Shelf.ZONES, id, Json.MAPPER.readTree(padded), pack(500, "", null)));
         }
-        var book = new Rulebook(Maps.transformEntries(rows, Shelf::orderOf).values(), Names.NONE);
+        var book = new Rulebook(
+                rows.entrySet().stream()
+                        .map(row -> Shelf.orderOf(row.getKey(), row.getValue()))
+                        .toList(),
+                Names.NONE);
         var trimmer = new FormerShapeTrimmer(registry, () -> book);
         registry.update(Tables.ORDERS, rows, Set.of()).join();
         trimmer.trim().join();
@@ -112,10 +115,11 @@ final class EditionsTest {
                 .join();
         trimmer.trim().join();
 
-        Zone older =
-                (Zone) Shelf.orderOf("zone/older", registry.table(Tables.ORDERS).get("zone/older"));
-        assertThat(older.history()).isEqualTo(book.zone("older").history().withoutShapes());
-        assertThat(older.rules()).isEqualTo(book.zone("older").rules());
+        Zone older = (Zone) Shelf.orderOf(
+                "zone/older", requireNonNull(registry.table(Tables.ORDERS).get("zone/older")));
+        Zone before = requireNonNull(book.zone("older"));
+        assertThat(older.history()).isEqualTo(before.history().withoutShapes());
+        assertThat(older.rules()).isEqualTo(before.rules());
         assertThat(registry.table(Tables.ORDERS).get("zone/newer")).isSameAs(rows.get("zone/newer"));
     }
 
