@@ -385,6 +385,21 @@ final class BacklogTest {
         assertTrueTimes(sent);
     }
 
+    /** The reports come evenly, since this link makes any gap of 100 ms seem an endless silence. */
+    @Test
+    void soDoesASlowOneOverAConnection() throws Exception {
+        int ships = 40;
+        int sent = ships * 120;
+        for (int report = 0; report < sent; report++) {
+            long atMs = report * 50L;
+            long secondMs = atMs / 1000 * 1000;
+            link.add(Math.max(atMs, 100_000 + atMs / 2), ais(1 + report % ships, secondMs, secondMs));
+        }
+        run();
+
+        assertTrueTimes(sent);
+    }
+
     @Test
     void soDoesOneOfWholeMinutesOnABusyLink() throws Exception {
         int sent = addReports(20, 2, 140, at -> Math.max(at, 60_000 + at / 4));

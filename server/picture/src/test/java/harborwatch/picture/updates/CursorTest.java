@@ -31,5 +31,7 @@ class CursorTest {
         cursor.joins().put(3, new Cursor.Join(1_800_000_000_000L, 9));
 
         assertThat(Cursor.parse(cursor.text())).isEqualTo(cursor);
+        // As a cluster at level 1 wrote it. A client may hold that through the stop for an upgrade.
+        assertThat(Cursor.parse("AwAAAgOoRsOLAbwFAAEBA4Cg8cKxNAmX0qjI")).isEqualTo(cursor);
     }
 }
