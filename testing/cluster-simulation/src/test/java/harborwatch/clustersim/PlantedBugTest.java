@@ -47,28 +47,28 @@ class PlantedBugTest {
                     "runWithDistress"),
             new Bug(
                     "counters carry on from where a rewound log ends",
-                    "stream/shard/Resumption.java",
+                    "stream/recovery/Resumption.java",
                     "outageMs < SHORTEST_OUTAGE_MS ? 0 : outageMs",
                     "0",
                     "VERSIONS_RISE|ONE_OWNER|RECOVERS",
                     "runRewound"),
             new Bug(
                     "a receiver waits for transfers that it has forgotten",
-                    "stream/shard/TransferSender.java",
+                    "stream/transfer/TransferSender.java",
                     "long follows = 0;",
                     "long follows = confirmed;",
                     "EXACTLY_ONCE|ONE_OWNER|RECOVERS",
                     "runRewound"),
             new Bug(
                     "a rewound shard keeps tracks that it had handed over",
-                    "stream/shard/Recalling.java",
+                    "stream/recovery/Recalling.java",
                     "> query.sequence()",
                     "< 0",
                     "ONE_OWNER|VERSIONS_RISE",
                     "runRewound"),
             new Bug(
                     "nobody checks who owns the cells",
-                    "stream/shard/Composer.java",
+                    "stream/worker/Composer.java",
                     "territory.replace(correction.corrected());",
                     "",
                     "ONE_OWNER|RECOVERS",
@@ -122,13 +122,13 @@ class PlantedBugTest {
                     "FENCED|DURABLE"),
             new Bug(
                     "no outbox deduplication",
-                    "stream/shard/TransferReceiver.java",
+                    "stream/transfer/TransferReceiver.java",
                     "number <= queued.get(sender)",
                     "false",
                     "EXACTLY_ONCE|VERSIONS_RISE|ONE_OWNER"),
             new Bug(
                     "acknowledging before the commit",
-                    "stream/shard/Worker.java",
+                    "stream/worker/Worker.java",
                     "pending.add(record);",
                     "pending.add(record); record.replies.forEach(r -> context.network().send("
                             + "r.slice().batch().submit.replyNode(), r.slice().batch().answer(record.sequence, clusterTime, harborwatch.model.Thinning.NONE)));",
@@ -141,13 +141,13 @@ class PlantedBugTest {
                     "LEADER_COMPLETENESS"),
             new Bug(
                     "a cell moves without its newest ids",
-                    "stream/shard/CellMove.java",
+                    "stream/transfer/CellMove.java",
                     "new Cargo.Cell(cells, newestIds,",
                     "new Cargo.Cell(cells, new IdSet(),",
                     "EXACTLY_ONCE|TRUE_ANSWERS"),
             new Bug(
                     "a track is handed over without its rows",
-                    "stream/shard/RowShipping.java",
+                    "stream/transfer/RowShipping.java",
                     "all.addAll(tables.onTrack(tracks.id(row)));",
                     "takeOn(tracks.id(row));",
                     "ROWS_KEPT"),
@@ -165,7 +165,7 @@ class PlantedBugTest {
                     "ROWS_KEPT"),
             new Bug(
                     "a handoff that names no cause",
-                    "stream/shard/Composer.java",
+                    "stream/worker/Composer.java",
                     "dependencies = dependencies.raise(cargo.causes());",
                     "",
                     "VERSIONS_RISE"));
