@@ -11,6 +11,11 @@
   <artifactId>harbor-watch-tracking</artifactId>
   <description>The tracker: a plain library with no logs, shards or clocks.</description>
 
+  <properties>
+    <!-- As the launcher sets up a large node. Else LargeTakeoverTest times how fast a virtual machine's host lends it memory. -->
+    <test.options>-Xms${test.heap} -XX:+AlwaysPreTouch</test.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.harborwatch</groupId>
