@@ -17,6 +17,7 @@ A trace put all of that case's refusals in its first seven seconds, before any f
 The losses that its void run of `overload-both` reported were [the checker's own](saved-never-published-in-overload.md).
 
 `reboot-all --objects 3000` on three cores failed in three runs of eight, for an object that was live twice for 12 or 13 s. In the two that were read, both tracks dated from the moment of the kill, and the time with no node running was counted.
+That was [the checker's fault](checker-counted-outage-as-a-double.md).
 
 The last run of 0.13.0's default suite, three cases at a time on a machine with no other work, passed 24 and failed six, of which none was traced. `reboot-all` and `empty-disk-peer-down` had an object live twice for over 10 s.
 `narrow-links` saved too little, and `amid-moves`, `lossy-links` and `two-of-five` refused 16, 7.5 and 7.5%. `clock-ahead` was cut off, and `clock-behind` did not run.

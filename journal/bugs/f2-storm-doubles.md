@@ -31,3 +31,5 @@ Two cures were run on twelve storms of 8,000, which had 49. Taking tracks that w
 Doing so for suspected tracks that two scans have missed left 45, but real ships left the screen a tenth more often, so it was not kept.
 
 On real nodes with no fault, one run in twelve of `cpu.py --rate 400000` (seed 1302) had an object live twice for 11 s. It was not traced.
+
+A false flight that lives on ships' plots is now [doubted](../doubles-in-floods.md#false-flights-in-a-storm). Tracks that coast through a silence are not: seed 3300006 at full size had such a double of 11 s.

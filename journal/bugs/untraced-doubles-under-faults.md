@@ -23,3 +23,5 @@ While scans are refused, none counts as a miss, so no such track was ever taken 
 That does not help if the craft has stopped again by then. Doubting every nameless track in closed water would, but zones would then judge none of them.
 
 Two runs of three on busy cores also showed it after all senders had been frozen for 103 s, and had then flushed their backlogs. The longest spell was 49 s, with a named track 2.5 km from its ship and a nameless one on it. Those runs were void, and were not traced.
+
+The doubles of `harbor-watch flood` have since been [traced by replay](../doubles-in-floods.md), and both of their causes mended (`FloodedCoastTest`). A boat that stops again in closed water is still open, and `faults overload-both` was not run again.

@@ -42,7 +42,7 @@ public final class Suspicion {
     private static final long FIX_HOLDS_MS = 12_000;
 
     // The log odds of a track's recent plots being its own.
-    private static final double SURE_EVIDENCE = 4;
+    private static final double SURE_EVIDENCE = 4.5;
     private static final double CONTESTED_EVIDENCE = 2.5;
 
     private static final long NEWCOMER_MS = 60_000;
@@ -95,13 +95,16 @@ public final class Suspicion {
     boolean doubts(Track track) {
         return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
                 || Foresight.doubts(track)
-                || (clock.wasLatelyOverloaded() && (livesOnLeftovers(track) || mayBeSpare(track)))
+                || ((clock.wasLatelyOverloaded() || (track.isFlying() && !track.hasIdentity()))
+                        && livesOnLeftovers(track))
+                || (clock.wasLatelyOverloaded() && mayBeSpare(track))
                 || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
     }
 
     /**
-     * While scans are refused, none counts as a miss, so a track with no object can live on a plot now and then. A craft
-     * that few sensors see has few plots too, but those are surely its own. See journal/doubles-in-floods.md.
+     * No scan counts as a miss while scans are refused, nor against a flight that its sensor has seen only once. So a track
+     * with no object can live on a plot now and then. A craft that few sensors see has few plots too, but those are surely
+     * its own. See journal/doubles-in-floods.md.
      */
     private boolean livesOnLeftovers(Track track) {
         return (track.evidence < SURE_EVIDENCE || track.leap != null)
