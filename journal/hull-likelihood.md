@@ -84,15 +84,15 @@ In two runs of 12,000 objects, which were tuned on, the first change cut such sp
 
 Traces of the worlds' long doubles showed two gaps. A ship at rest was known to be apart from any neighbour of 20 s, also from the track on her own end that had been in doubt all along. And a young nameless hull that had shown its middle once was not yet doubted.
 
-Paying for those cures turned up the opposite fault. A real boat 90 m ahead of a named ship was live for only 8% of the time, since each scan that missed one of the two passed for a hull's middle. Where plots are sharp enough to tell, that doubt now ends once the odds are well against a hull. The boat is then live for 74%.
+Paying for the cures turned up the opposite fault. A real boat 90 m ahead of a named ship was live for only 8% of the time, since each scan that missed one of the two passed for a hull's middle. Where plots are sharp enough to tell, that doubt now ends once the odds are well against a hull. The boat is then live for over 70%.
+The same limit for nameless pairs showed boats twice on real radar for 68 s, and not 55, so it is only for named ships.
 
 | each added to the last, in 6,000 worlds that were tuned on | worlds with a craft live twice | live, % | kept |
 | --- | --- | --- | --- |
 | Before | 35 | 97.65 | |
 | Age does not prove a doubted end to be a boat | 30 | 97.64 | Yes |
-| One plot amidships doubts ends that lie well apart | 28 | 97.63 | For nameless hulls |
-| A lone new pair is doubted for eight scans, and a doubt outlasts a stray plot | 25 | 97.62 | The second. The first failed `MisalignedRadarTest`. |
+| One plot amidships doubts ends that lie well apart | 28 | 97.63 | No: real radar lost 0.2 points of live time |
+| A lone new pair is doubted for eight scans, and a doubt outlasts a stray plot | 25 | 97.62 | The second, for named ships. The first failed `MisalignedRadarTest`. |
 | A lasting doubt holds for four scans | 22 | 97.59 | No: it demotes real boats |
-| What was kept, with the odds as a limit | 28 | 97.66 | |
 
-In 6,000 new worlds, together with [the changes for fixes](next-fix.md), those with a craft live twice fell from 24 to 17, and all broken ones from 281 to 268. The live share went from 97.57 to 97.58%.
+In 6,000 new worlds, together with [the changes for fixes](next-fix.md), those with a craft live twice fell from 24 to 18, and all broken ones from 281 to 268. The live share went from 97.57 to 97.58%.
