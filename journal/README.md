@@ -23,6 +23,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [cost-of-0.11.0](cost-of-0.11.0.md) | Is it cheaper than 0.9.0? | No: 1.27 times the CPU at 400,000 a second, and 1.09 at the brief's load | Yes |
 | [figures-to-0.4.0](figures-to-0.4.0.md), [figures-of-0.5.0](figures-of-0.5.0.md) | How did earlier releases do? | Their manuals' figures | As history |
 | [studies-of-0.5.0](studies-of-0.5.0.md) | How far are the hardware's limits? | 5.7 µs against a floor of 0.6 | Yes |
+| [yardstick](yardstick.md) | How is each change measured? | One command for the main job, and budgets of counted work in CI | Yes |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go? | Phases, shares of the cores and CPU by stage, against the limit | Yes |
+| [cost-of-0.14.0](cost-of-0.14.0.md) | What did the fixes of 0.14.0 cost? | About 2% at 400,000 a second | Yes |
 
 ## Logs, commits and the cluster
 
@@ -54,6 +57,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [refusing-on-a-full-core](refusing-on-a-full-core.md) | What does it cost to refuse a flood? | A third of what it did; a full core still fails | Yes |
 | [cold-nodes](cold-nodes.md) | Why were cold nodes late? | Reports waited in the client and through redirects | Yes |
 | [sites](sites.md) | What changes over three sites? | Fewer questions go to every shard; the national aims are missed | Yes |
+| [old-levels](old-levels.md) | Which levels does a node write? | Only 3 and 4. Older folders are raised at a stop of all nodes | Yes |
+| [replies-of-proxies](replies-of-proxies.md) | How does a client tell a node's reply from a proxy's? | By its shape and headers. It ends on no other | Yes |
+| [first-ais-backlog](first-ais-backlog.md) | How is a link's first AIS backlog dated? | It is held until its end tells the minute | Yes |
 
 ## Speed outside the tracker
 
@@ -95,6 +101,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [many-shards](many-shards.md) | What stops readers at 900 shards? | Cursors and the merge, which are mended | Yes |
 | [encoding-once](encoding-once.md) | Where should the picture be encoded? | Only its floors are measured | Yes |
 | [nmea-output](nmea-output.md) | How do chart plotters get the picture? | From a command that speaks NMEA | Yes |
+| [who-was-there](who-was-there.md) | Who was in an area? | One definition for the screen, the player, the files and passages | Yes |
+| [casualties-without-an-archive](casualties-without-an-archive.md) | How is a casualty's record kept with no archive? | In every node's overflow | Yes |
 
 ## Alerts
 
@@ -110,6 +118,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [asides](asides.md) | How are bearings and late positions kept? | As reports that no track follows | Yes |
 | [archive](archive.md) | How are 30 days kept? | As objects that never change | Yes |
 | [reading-the-past](reading-the-past.md) | Can the past be read faster? | Exports and small boxes can; the aims are not shown at scale | Yes |
+| [zone-history](zone-history.md) | Where is a zone's history kept? | In the zone itself, which replaces two tables of every shard | Yes |
 
 ## The tracker
 
@@ -153,3 +162,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [cost-of-0.13.0](cost-of-0.13.0.md) | Where does the whole brief refuse, and what did the fixes cost? | Mostly in a new cluster's first seconds; mended in part | In part |
 | [passing-queues](passing-queues.md) | Why does a new cluster refuse what it could publish? | A strain threw away queues that would have passed | In part |
 | [shorter-manual](shorter-manual.md) | What left the manual? | Reasons and corner cases, which are kept here | Yes |
+| [heights](heights.md) | How are heights compared? | They are filtered, and compared by their errors | Yes |
+| [next-fix](next-fix.md) | What do a ship's fixes say that her track does not? | Where she has berthed, and which echo is hers | Yes |
+| [leaving-a-stopped-shard](leaving-a-stopped-shard.md) | What becomes of a craft that leaves a stopped shard's water? | Its new track is unconfirmed until the shard is back | Yes |
+| [doubles-in-floods](doubles-in-floods.md) | Why do floods make doubles? | Tracks live on leftover plots, so an overload doubts them | Yes |

@@ -61,3 +61,20 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 - After 30 s with no radar, a nameless casualty got a second track and could not be cancelled. An early cancellation with no position once ended a call though two namesakes were live by then.
 - While S3 hangs and the audit table is full, new deeds lie on one node's disk. Alerts that expire in the archive may name no gap, and a lagging webhook may miss archived alerts after the archive is moved.
 - A node of 0.12.0 that was down at `finalize` runs on, and says only that it is cut off. On a full disk, compacting may delete the saved repeats of names. An ASTERIX radar whose site comes by another socket may go unplaced.
+
+## From the trials of 0.14.0's fixes
+
+These were seen, and have no test yet.
+
+- A large read of `/v1/history` takes 1.7 times as long as in 0.13.0: 360 to 390 ms against 210 to 230, for 5,139 tracks. `Presence.runs` and `Way.present` each run twice for a track.
+- Playback up to the present stops a ship at her last trail point, up to 300 m behind for one that reports once a minute.
+- After a shard is wiped, a ship that had been handed to it is twice in playback, and a restore lists all earlier time as a gap.
+- A flood of false distress under many sensors' names can delay the copies of real casualties' records.
+- A report from a feed's outage can be stored twice, if history cannot be read for 5 s or a node runs 0.13.0.
+- A busy AIS link's first report takes 2.3 s, where it took 1.4. A link that delivers in batches takes 11 s.
+- Around a node's death, a new alert of distress can come 1.5 s after its report, where it took 0.1 s. It waits for word of a twin.
+- A column `Target status` that holds 14 gives a SART.
+- `token restore` still lets in a token that was revoked after the backup, unless it is named. Neither the backup nor a new cluster can know.
+- The audit's drill no longer sends a lesser kind of emergency after a graver one. That sounds again, as the manual says, but its judge would call the acknowledgement lost.
+- `real-coast` with 12,000 objects had three long doubles in four runs: two ships and an aircraft. None is traced.
+- Since the rules for a ship's next fix, storms have more spells of over 10 s with an unconfirmed twin (2.5 to 2.75, and 3.25 to 4.5), and `overflights` has more spurious tracks (0.06 to 0.08%).

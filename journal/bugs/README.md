@@ -46,6 +46,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | fixed |
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
+| [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
 | [hold-lacks-way-before-call](hold-lacks-way-before-call.md) | A hold of distress covered only two minutes of the casualty's way before its call | fixed |
@@ -414,6 +415,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [archive-outage-stops-ingest](archive-outage-stops-ingest.md) | On a disk that other files half filled, a long outage of the archive stopped ingest | fixed |
+| [audited-request-waits-for-frozen-node](audited-request-waits-for-frozen-node.md) | While a node was frozen, every change and export began 0.3 s late | fixed |
 | [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
 | [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | fixed |
 | [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
@@ -540,6 +542,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [far-namesake-stays-unconfirmed](far-namesake-stays-unconfirmed.md) | Two ships with one MMSI that reported at the same moments kept going unconfirmed, if they were on different shards | fixed |
 | [far-namesakes-lack-conflict-flag](far-namesakes-lack-conflict-flag.md) | Namesakes that were far apart on two shards lacked `identity_conflict` | fixed |
+| [fast-lossy-sensors-double-crowds](fast-lossy-sensors-double-crowds.md) | Sensors that suddenly scan thirty times as often, and lose most of their packets before the cluster, double ships in a crowd | **open** |
 | [fewer-live-tracks-than-before](fewer-live-tracks-than-before.md) | In a storm about one object in a hundred is unconfirmed, where 0.5.0 had it live | **open** |
 | [fixes-false-before-any-scan](fixes-false-before-any-scan.md) | A ship was shown twice if its fixes came only by a late relay when a radar first saw it | fixed |
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
@@ -574,6 +577,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [neighbours-backlog-bends-trail](neighbours-backlog-bends-trail.md) | After a takeover or a short outage, a neighbour's late plots could bend a named ship's straight trail | fixed |
+| [old-spelling-doubles-during-upgrade](old-spelling-doubles-during-upgrade.md) | A craft whose identity is sent in capitals is shown twice while a cluster is being upgraded from 0.13.0 | **open** |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [own-echo-proven-a-second-craft](own-echo-proven-a-second-craft.md) | A drone and its own echo stay live for good once their offset has shrunk | fixed |
 | [pair-doubles-marine-radar](pair-doubles-marine-radar.md) | A redundant pair shows a marine radar's targets twice, unless the radar's clock is right | fixed |
@@ -692,9 +696,11 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [exception-before-finalize-ends-alerts](exception-before-finalize-ends-alerts.md) | Before `finalize`, a new exception ends all its rule's alerts | fixed |
 | [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
 | [false-fixes-raise-alarm-in-mixed-cluster](false-fixes-raise-alarm-in-mixed-cluster.md) | Beside a node of 0.12.0, a few false fixes raised a zone's alarm | fixed |
+| [former-shapes-fill-room-of-zones](former-shapes-fill-room-of-zones.md) | The former shapes of redrawn zones could fill the room for zones and watch lists | fixed |
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
 | [interface-saves-unknown-kind-of-identity](interface-saves-unknown-kind-of-identity.md) | A program can save `Callsign:SVAB2` in a watch list or an exception, though no feed reports it | fixed |
 | [late-list-misses-ended-ship](late-list-misses-ended-ship.md) | A listed ship that comes and goes while its shard cannot get the list raises no alert | fixed |
+| [late-redrawn-zone-misses-ship](late-redrawn-zone-misses-ship.md) | A shard that lacks a redrawn zone for over two minutes calls no ship for it, and only warns of the period | **open** |
 | [late-rules-miss-pairs-and-lists](late-rules-miss-pairs-and-lists.md) | A shard that could not get a redrawn zone or a rule about pairs or silence judged without it, and nobody was told | fixed |
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
@@ -707,6 +713,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [passing-boat-called-loitering](passing-boat-called-loitering.md) | A boat that passes under a noisy radar, or alters course, is called for loitering | fixed |
 | [redraw-loses-crossing-under-way](redraw-loses-crossing-under-way.md) | Any redrawing of a zone lost the `cross` or `exit` of a ship that was just over its edge | fixed |
 | [redrawn-zone-after-takeover](redrawn-zone-after-takeover.md) | After a change of worker, a zone that was just enlarged can call a ship that passed there shortly before | fixed |
+| [republished-track-called-by-later-zone](republished-track-called-by-later-zone.md) | A ship was called for a zone that was put after she had passed, if her track was published again before her next report | fixed |
 | [slow-drag-alarm-goes-inactive](slow-drag-alarm-goes-inactive.md) | The alarm for a slowly dragging ship goes inactive while she drags on | fixed |
 | [slow-drag-ends-and-repeats](slow-drag-ends-and-repeats.md) | The alarm of a ship that drags at under a knot ends after a minute, and is raised again and again | fixed |
 | [slow-node-keeps-workers-without-zones](slow-node-keeps-workers-without-zones.md) | A node that cannot get a confirmed zone keeps its workers, which judge without it after two minutes | fixed |
@@ -721,6 +728,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
 | [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
 | [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
+| [zone-change-misjudged-beside-old-node](zone-change-misjudged-beside-old-node.md) | During an upgrade, a node of 0.13.0 that takes over a shard just after a zone has changed misjudges ships that passed before the change | **open** |
 | [zone-changes-as-its-worker-does](zone-changes-as-its-worker-does.md) | A zone that was put or redrawn just as a shard changed its worker called ships that had passed there before, and missed those in a part that it lost | fixed |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
 | [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | fixed |
@@ -961,6 +969,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
 | [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
 | [gpsd-greeting-hides-nmea](gpsd-greeting-hides-nmea.md) | gpsd's greeting makes a whole NMEA log pass for JSON | fixed |
+| [guessed-times-stored-as-late](guessed-times-stored-as-late.md) | AIS reports that a guess had dated back were stored as late positions | fixed |
 | [icao-code-column-makes-ships](icao-code-column-makes-ships.md) | A table of aircraft under the heading "ICAO code" was read as nameless ships | fixed |
 | [late-aid-dated-now](late-aid-dated-now.md) | A feed dates every aid to navigation now, so an old position replaces a newer one | fixed |
 | [late-callsigns-dated-now](late-callsigns-dated-now.md) | A late name or callsign counts as new unless it comes from AIS or a table | fixed |
@@ -993,6 +1002,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [plotter-old-picture-behind-narrow-link](plotter-old-picture-behind-narrow-link.md) | Behind a narrow link, `nmea` and `asterix` send an ever older picture | fixed |
 | [plotter-old-position-of-seldom-heard-ship](plotter-old-position-of-seldom-heard-ship.md) | A plotter is given the old position of a ship that seldom reports as the present one | fixed |
 | [proxys-answer-ends-client](proxys-answer-ends-client.md) | A proxy's passing 404, or its limit on bodies, ended a feed | fixed |
+| [proxys-page-ends-short-command](proxys-page-ends-short-command.md) | A proxy's passing answer ended a short command, or was read as a node's | fixed |
 | [quiet-output-refuses-plotters](quiet-output-refuses-plotters.md) | While its area is empty, an output keeps ended connections until it refuses new ones | fixed |
 | [radar-backlog-after-reconnect-dated-now](radar-backlog-after-reconnect-dated-now.md) | A marine radar's backlog on a narrow link is dated now | fixed |
 | [radar-clock-a-little-slow](radar-clock-a-little-slow.md) | A marine radar's clock that was under 25 s slow was not corrected | fixed |
