@@ -25,7 +25,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [studies-of-0.5.0](studies-of-0.5.0.md) | How far are the hardware's limits? | 5.7 µs against a floor of 0.6 | Yes |
 | [yardstick](yardstick.md) | How is each change measured? | One command for the main job, and budgets of counted work in CI | Yes |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go? | Phases, shares of the cores and CPU by stage, against the limit | Yes |
-| [cost-of-0.14.0](cost-of-0.14.0.md) | What did the fixes of 0.14.0 cost? | About 2% at 400,000 a second | Yes |
+| [cost-of-0.14.0](cost-of-0.14.0.md) | What did the fixes of 0.14.0 cost? | At most about 2% | Yes |
 
 ## Logs, commits and the cluster
 

@@ -14,3 +14,5 @@ The star marks a run in which the host withheld 45 CPU seconds.
 
 The storm and the national service are within the noise. At 400,000 a second the middle run is 2% dearer, and all three lie above 0.13.0's. That is not traced, and the fixes were not timed one by one.
 The likeliest causes are in the tracker: [heights](heights.md), and the [rules for a ship's next fix](next-fix.md).
+
+A second series, of that part alone, had all the fixes (bf44f461): 11.22, 9.94 and 11.41 µs, against 12.11, 10.20 and 11.54 for 0.13.0. So the 2% is within the noise between series.

@@ -78,3 +78,5 @@ These were seen, and have no test yet.
 - The audit's drill no longer sends a lesser kind of emergency after a graver one. That sounds again, as the manual says, but its judge would call the acknowledgement lost.
 - `real-coast` with 12,000 objects had three long doubles in four runs: two ships and an aircraft. None is traced.
 - Since the rules for a ship's next fix, storms have more spells of over 10 s with an unconfirmed twin (2.5 to 2.75, and 3.25 to 4.5), and `overflights` has more spurious tracks (0.06 to 0.08%).
+- `faults reboot-all` on three busy cores left 29.7% unsaved, against 16.8% on 0.13.0. That is one pair, and two pairs on seven cores were alike.
+- CI still passes contention, occasional waits and lateness under faults. Only the yardstick sees those.

@@ -40,7 +40,10 @@ public final class CountedStorm implements Runnable {
      */
     static final String JVM_OPTIONS =
             "-XX:+UseSerialGC -Xms2g -Xmx2g -Xmn230m -XX:SurvivorRatio=4 -XX:MaxTenuringThreshold=2"
-                    + " -XX:TieredStopAtLevel=1 -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages";
+                    + " -XX:TieredStopAtLevel=1 -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages"
+                    // Else compiled code or new classes set off a full collection, which spoils the count of what is
+                    // promoted.
+                    + " -XX:ReservedCodeCacheSize=512m -XX:SweeperThreshold=100 -XX:MetaspaceSize=512m";
 
     private static final long SEED = Long.getLong("seed", 1);
     private static final int OBJECTS = 6_000;

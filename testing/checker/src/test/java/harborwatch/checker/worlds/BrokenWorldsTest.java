@@ -69,6 +69,17 @@ class BrokenWorldsTest {
         assertFreeOf(Symptom.TWICE, 7_304_820, "craft-0 radar-1 receiver-0 split-plots");
     }
 
+    @KnownBug("hull-split-in-most-scans")
+    @ParameterizedTest
+    @CsvSource({
+        "7301613,craft-1 misses radar-0 split-plots",
+        "7302346,comes-and-goes craft-12 radar-0 split-plots",
+        "7304250,craft-5 radar-0 split-plots"
+    })
+    void soIsOneThatHasHardlyShownItsMiddle(long seed, String names) {
+        assertFreeOf(Symptom.TWICE, seed, names);
+    }
+
     @KnownBug("f4-small-worlds-break")
     @ParameterizedTest
     @CsvSource({
