@@ -479,6 +479,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
+| [stutter-hidden-by-prompt-answers](stutter-hidden-by-prompt-answers.md) | Work leaves a far node that stutters later than it should | fixed |
 | [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |

@@ -49,7 +49,7 @@ public final class FollowerPace {
         }
     }
 
-    private record Appends(long atMs, double totalMs, int count) {}
+    private record Appends(long atMs, double totalMs, double longestMs, int count) {}
 
     private record RoundTrip(long atMs, long tookMs) {}
 
@@ -60,6 +60,7 @@ public final class FollowerPace {
 
         // Since the last review.
         double totalMs;
+        double longestMs;
         int appends;
 
         long appendedAtMs = LONG_AGO;
@@ -72,10 +73,11 @@ public final class FollowerPace {
 
         void advanceTo(long nowMs) {
             if (appends > 0) {
-                window.add(new Appends(nowMs, totalMs, appends));
+                window.add(new Appends(nowMs, totalMs, longestMs, appends));
                 appendedAtMs = nowMs;
             }
             totalMs = 0;
+            longestMs = 0;
             appends = 0;
             window.removeIf(old -> nowMs - old.atMs >= WINDOW_MS);
             while (roundTrips.size() > 1
@@ -101,12 +103,12 @@ public final class FollowerPace {
             return some.totalMs / some.count - bestMs() > mostMs;
         }
 
-        /** The separate spells in the window in which it answered very late. */
+        /** The separate spells in the window in which it answered very late. The prompt answers after one would hide it in a mean. */
         int stalls(double mostMs) {
             int stalls = 0;
             long lateAtMs = LONG_AGO;
             for (Appends some : window) {
-                if (isLate(some, Math.max(mostMs, Gossip.BEAT_EVERY_MS / 2.0))) {
+                if (some.longestMs - bestMs() > Math.max(mostMs, Gossip.BEAT_EVERY_MS / 2.0)) {
                     stalls += some.atMs - lateAtMs > 3 * Gossip.BEAT_EVERY_MS / 2 ? 1 : 0;
                     lateAtMs = some.atMs;
                 }
@@ -135,6 +137,7 @@ public final class FollowerPace {
     public synchronized void onAppended(int node, double tookMs) {
         Follower follower = followers.computeIfAbsent(node, _ -> new Follower());
         follower.totalMs += tookMs;
+        follower.longestMs = Math.max(follower.longestMs, tookMs);
         follower.appends++;
     }
 
