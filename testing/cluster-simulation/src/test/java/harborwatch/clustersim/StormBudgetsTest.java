@@ -7,6 +7,7 @@ import harborwatch.testing.Budgets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,8 @@ class StormBudgetsTest {
                 .forEach(figure -> figures.put(figure[0], Double.valueOf(figure[1])));
 
         assertThat(figures.remove("storm.saved_a_second")).isGreaterThan(11_000);
+        // It is near nothing, where no share of it is a gain to keep.
+        Budgets.assertWithin("storm.standbys_rows", Objects.requireNonNull(figures.remove("storm.standbys_rows")));
         Budgets.assertMet(figures);
     }
 }

@@ -9,6 +9,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
+import harborwatch.model.TrackTable;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Finds out whether rules judge a track with some identity on any shard, or did until lately. */
 final class Bearers {
@@ -101,7 +103,10 @@ final class Bearers {
         }
     }
 
-    void makeRound(TrackRows committed, List<Integer> otherShards, IntFunction<NeighbourSummary> neighbourSummaryTo) {
+    void makeRound(
+            Supplier<TrackTable> committed,
+            List<Integer> otherShards,
+            IntFunction<NeighbourSummary> neighbourSummaryTo) {
         save();
         tables.rows(Table.ENDED_BEARERS).stream()
                 .map(TableRow::key)
@@ -113,7 +118,7 @@ final class Bearers {
         if (sought.isEmpty()) {
             return;
         }
-        LongSet borne = borneOf(sought, committed);
+        LongSet borne = borneOf(sought, committed.get().rows());
         askedBy.forEach((asker, identities) -> identities.forEach(identity ->
                 neighbourSummaryTo.apply(asker).borne.putLong(identity).putByte(borne.contains(identity) ? 1 : 0)));
         askedBy.clear();

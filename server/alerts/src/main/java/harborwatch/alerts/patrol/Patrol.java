@@ -163,8 +163,7 @@ public final class Patrol {
             judge(changes, heirs);
         }
         if (isRoundDue) {
-            bearers.makeRound(
-                    beat.committed().get().rows(), otherShards().boxed().toList(), this::neighbourSummaryTo);
+            bearers.makeRound(beat.committed(), otherShards().boxed().toList(), this::neighbourSummaryTo);
             docket.catchUp();
         }
         if (book.has(Cause.DARK)) {

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /**
  * The commits that a table has not seen yet. They wait for the worker's {@link Summary} of them, and are applied
- * themselves only if that is not to come in time. Whoever reads the table calls {@link #flush} first.
+ * themselves only if that is not to come in time. Whoever reads the table calls {@link #catchUp} first.
+ * The commits are then still held, so the next summary covers them whatever its worker has read.
  *
  * <p>Commits that wait for seconds would be copied by each young collection, and then fill the old generation. So their
  * bytes are set aside, in blocks that are used again and again.
@@ -43,6 +44,9 @@ public final class Backlog {
     private final List<Commit> held = new ArrayList<>();
     private int rows;
 
+    /** The table has seen so many of the held commits. */
+    private int applied;
+
     /** So many of the held commits have been set aside. */
     private int aside;
 
@@ -67,10 +71,12 @@ public final class Backlog {
         Summary summary =
                 summaries.add(commit.summaryPiece(), held.getFirst().position().sequence());
         if (summary != null) {
-            applyThrough(summary.after());
-            List<Commit> covered = heldThrough(summary.through());
-            table.applySummary(new ByteReader(summary.changes()), covered.getLast());
-            drop(covered);
+            applyFirst(countThrough(summary.after()));
+            int covered = countThrough(summary.through());
+            if (covered > applied) {
+                table.applySummary(new ByteReader(summary.changes()), held.get(covered - 1));
+            }
+            dropFirst(covered);
         }
         if (rows >= MAX_ROWS || commit.logTime() - held.getFirst().logTime() > MAX_SPAN_MS) {
             flush();
@@ -90,8 +96,16 @@ public final class Backlog {
     }
 
     /** Gives the result of some work on the commits that are held now, on any thread, once. */
-    <T> Supplier<T> lend(Function<List<Commit>, T> work) {
-        List<Commit> commits = List.copyOf(held);
+    <T> Supplier<T> lendAll(Function<List<Commit>, T> work) {
+        return lend(List.copyOf(held), work);
+    }
+
+    /** The same for those that the table has not seen. */
+    <T> Supplier<T> lendUnapplied(Function<List<Commit>, T> work) {
+        return lend(List.copyOf(held.subList(applied, held.size())), work);
+    }
+
+    private <T> Supplier<T> lend(List<Commit> commits, Function<List<Commit>, T> work) {
         loans.incrementAndGet();
         return () -> {
             T result = work.apply(commits);
@@ -104,31 +118,46 @@ public final class Backlog {
         return held.isEmpty();
     }
 
-    public void flush() {
-        applyThrough(Long.MAX_VALUE);
+    /** Brings the table up to date. */
+    public void catchUp() {
+        applyFirst(held.size());
     }
 
-    private void applyThrough(long sequence) {
-        List<Commit> commits = heldThrough(sequence);
-        if (!commits.isEmpty()) {
-            table.apply(commits);
-            drop(commits);
+    /** The same, where no summary of the commits is to be made. */
+    public void flush() {
+        catchUp();
+        dropFirst(held.size());
+    }
+
+    private void applyFirst(int count) {
+        if (count > applied) {
+            table.apply(held.subList(applied, count));
+            applied = count;
         }
     }
 
-    private List<Commit> heldThrough(long sequence) {
+    private int countThrough(long sequence) {
         int count = 0;
         while (count < held.size() && held.get(count).position().sequence() <= sequence) {
             count++;
         }
-        return held.subList(0, count);
+        return count;
     }
 
-    private void drop(List<Commit> first) {
+    private void dropFirst(int count) {
+        if (count == 0) {
+            return;
+        }
+        List<Commit> first = held.subList(0, count);
         first.forEach(commit -> rows -= commit.rows().size());
-        aside = Math.max(0, aside - first.size());
+        aside = Math.max(0, aside - count);
+        applied = Math.max(0, applied - count);
         long last = first.getLast().position().sequence();
         first.clear();
+        // These have not been needed since the last time, so what a storm took is given back within a minute.
+        for (int unused = spareBlocks.size() / 4; unused > 0; unused--) {
+            spareBlocks.pop();
+        }
         // One that is lent is left to the collector.
         while (!blocks.isEmpty() && blocks.getFirst().lastSequence <= last) {
             Block block = blocks.remove();

@@ -49,7 +49,7 @@ public final class CommittedTracks implements Backlog.Table {
     }
 
     public TrackTable table() {
-        unapplied.flush();
+        unapplied.catchUp();
         return table;
     }
 
@@ -57,7 +57,7 @@ public final class CommittedTracks implements Backlog.Table {
     public Consumer<ByteWriter> capture() {
         TrackRows applied = table.rows().copy();
         var finished = new LongArrayList(recentlyFinished);
-        Supplier<CommittedTracks> whole = unapplied.lend(held -> {
+        Supplier<CommittedTracks> whole = unapplied.lendUnapplied(held -> {
             var copy = new CommittedTracks();
             copy.table.apply(applied);
             copy.recentlyFinished.addAll(finished);
@@ -74,7 +74,7 @@ public final class CommittedTracks implements Backlog.Table {
 
     /** Just after {@link #add}, and seldom: makes a summary of the commits that are held, on any thread. */
     public @Nullable Supplier<Summary> summaryIfDue() {
-        return isSummaryDue ? unapplied.lend(TrackChanges::summarise) : null;
+        return isSummaryDue ? unapplied.lendAll(TrackChanges::summarise) : null;
     }
 
     /** On a busy shard, as of up to seven seconds ago. */
@@ -93,7 +93,7 @@ public final class CommittedTracks implements Backlog.Table {
 
     /** The latest tracks to have ended or merged. A shard that has lost records may still hold them. */
     public LongList recentlyFinished() {
-        unapplied.flush();
+        unapplied.catchUp();
         return recentlyFinished;
     }
 

@@ -13,8 +13,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,30 +39,71 @@ final class TrackChangesTest {
         for (int turn = 0; turn < 60; turn++) {
             var commits = new ArrayList<Commit>();
             for (int left = random.nextInt(1, 12); left > 0; left--) {
-                commits.add(nextCommit(random));
+                commits.add(nextCommit(random, NONE));
             }
             TrackChanges changes = TrackChanges.read(
                     new ByteReader(TrackChanges.summarise(commits).changes()));
             Arrays.stream(changes.released()).forEach(table::remove);
             table.apply(changes.rows());
 
-            var found = new HashMap<Long, Kept>();
             TrackRows rows = TrackRows.readWhole(
                     new ByteReader(ByteWriter.bytesOf(table.rows().copy()::writeWhole)));
-            for (int row = 0; row < rows.size(); row++) {
-                found.put(
-                        rows.id(row),
-                        new Kept(
-                                rows.version(row),
-                                Arrays.toString(rows.trackerState(row).getRest()),
-                                Arrays.toString(rows.notes(row))));
-            }
-            assertThat(found).isEqualTo(expected);
+            assertThat(contentOf(rows)).isEqualTo(expected);
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aStandbyAppliesNoCommitItselfHoweverOftenItsWorkerReads(long seed) {
+        var random = new Random(seed);
+        var worker = new CommittedTracks();
+        var standby = new CommittedTracks();
+        var appliedByAStandby = new ArrayList<Commit>();
+        var counted = new Backlog(Summary.Kind.TRACKS, new Backlog.Table() {
+            @Override
+            public void apply(List<Commit> commits) {
+                appliedByAStandby.addAll(commits);
+            }
+
+            @Override
+            public void applySummary(ByteReader changes, Commit last) {}
+        });
+        var summaries = new SummaryPieces.Outgoing();
+        for (int step = 0; step < 3_000; step++) {
+            Commit commit = nextCommit(random, summaries.next());
+            worker.add(commit);
+            standby.add(commit);
+            counted.add(commit);
+            Optional.ofNullable(worker.summaryIfDue()).map(Supplier::get).ifPresent(summaries::add);
+            if (random.nextInt(seed == 1 ? 1 : 30) == 0) {
+                assertThat(contentOf(worker.rows())).isEqualTo(expected);
+            }
+            if (step % 700 == 0) {
+                var restored = new CommittedTracks();
+                restored.restore(new ByteReader(ByteWriter.bytesOf(worker.capture())));
+                assertThat(contentOf(restored.rows())).isEqualTo(expected);
+            }
+        }
+        // The first commit ends a turn that is too light for a summary.
+        assertThat(appliedByAStandby.size()).isLessThanOrEqualTo(1);
+        assertThat(contentOf(standby.rows())).isEqualTo(expected);
+    }
+
+    private static Map<Long, Kept> contentOf(TrackRows rows) {
+        var found = new HashMap<Long, Kept>();
+        for (int row = 0; row < rows.size(); row++) {
+            found.put(
+                    rows.id(row),
+                    new Kept(
+                            rows.version(row),
+                            Arrays.toString(rows.trackerState(row).getRest()),
+                            Arrays.toString(rows.notes(row))));
+        }
+        return found;
+    }
+
     /** Tracks are born, end, leave and come back. Tracker states grow and shrink, and few rows have notes. */
-    private Commit nextCommit(Random random) {
+    private Commit nextCommit(Random random, ByteBuffer summaryPiece) {
         var rows = new TrackRows();
         var released = new ArrayList<Long>();
         sequence++;
@@ -93,14 +137,14 @@ final class TrackChangesTest {
                 sequence - 1,
                 new LogPosition(sequence, sequence),
                 1,
-                sequence,
+                25 * sequence,
                 ShardCounters.ZERO,
                 PackedRows.of(rows),
                 released.stream().mapToLong(Long::longValue).toArray(),
                 NONE,
                 NONE,
                 NONE,
-                NONE,
+                summaryPiece,
                 NONE,
                 NONE);
     }
