@@ -3,13 +3,13 @@
 - State: open
 - Kind: stalls
 - Found by: the fault suite
-- Test: `ShortfallsUnderLoadTest.aWorkerThatWasFrozenForThreeSecondsCatchesUp`
+- Test: none, since it takes real processes. `ShortfallsUnderLoadTest.aWorkerThatWasFrozenForThreeSecondsCatchesUp` passes since steps have a budget of work
 
 Those two cases refused 8.9% and 3.8% on a full machine in 0.6.0, and none on 16 cores. The whole suite has not yet passed in one run.
 
 On four cores of a very busy machine, `amid-moves` was void in 0.11.0, since its sender ran late: by 107 s at the usual load, and by 1.2 s at a tenth of it. The second run refused 11%, and its p99 was over 3 s.
 
-In 0.13.0, on twelve cores beside another cluster, `torn-tail` passed with 0.02% unsaved, and `amid-moves` failed with 16%, and 6.6 s in its worst 10 s. On six busy cores they left 24 and 48%. The test models only the freeze in `amid-moves`.
+In 0.13.0, on twelve cores beside another cluster, `torn-tail` passed with 0.02% unsaved, and `amid-moves` failed with 16%, and 6.6 s in its worst 10 s. On six busy cores they left 24 and 48%. That test models only the freeze in `amid-moves`.
 
 A trace put all of that case's refusals in its first seven seconds, before any fault. Since [workers are relieved sooner](../passing-queues.md#brought-back), it passed its one run on a quiet machine with nothing unsaved.
 [The whole suite](../passing-queues.md#the-runs-since) still fails on a busy one.

@@ -23,6 +23,7 @@ import java.util.TreeMap;
  * @param ghosts by neighbour: soft state, which may be lost, delayed or repeated on the way
  * @param sensorModels what it has learnt about its sensors, every few seconds, for {@link Tracking#restore}; else empty
  * @param successions the ids that go on under others, where no merged row says so
+ * @param work what the step cost, and what it has left undone
  */
 public record Step(
         TrackRows changes,
@@ -32,7 +33,8 @@ public record Step(
         SortedMap<Integer, Handoff> handoffs,
         SortedMap<Integer, byte[]> ghosts,
         byte[] sensorModels,
-        List<Succession> successions) {
+        List<Succession> successions,
+        Work work) {
     public Step(
             TrackRows changes,
             Lineage lineage,
@@ -41,7 +43,7 @@ public record Step(
             SortedMap<Integer, Handoff> handoffs,
             SortedMap<Integer, byte[]> ghosts,
             byte[] sensorModels) {
-        this(changes, lineage, revisions, observations, handoffs, ghosts, sensorModels, new ArrayList<>());
+        this(changes, lineage, revisions, observations, handoffs, ghosts, sensorModels, new ArrayList<>(), Work.NONE);
     }
 
     /** A step that no tracker made, to which its maker may add. */

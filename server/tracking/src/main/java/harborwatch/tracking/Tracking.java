@@ -5,9 +5,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.model.alert.Fleet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * Turns observations into tracks, for one territory. Single-threaded and deterministic. Every {@code nowMs} comes
@@ -36,11 +34,6 @@ public interface Tracking {
         restore(tracks.rows(), sensorModels, stoppedMs, nowMs);
     }
 
-    /** Call it between steps, while no reports wait. It does a little of what a takeover has left, and returns true if there is more. */
-    default boolean useSpareTime() {
-        return false;
-    }
-
     /** Says that a track goes on under a new id, for the sake of those that a supervisor has merged into it. Each new tracker is told again. */
     default void noteNewId(long oldId, long newId) {}
 
@@ -65,26 +58,15 @@ public interface Tracking {
     /** Gives each track on the screen that has this identity a new version in this step, though nothing about it has changed. */
     void restate(long identity, long nowMs);
 
-    /** Does the upkeep that is due, and ends the step. */
-    Step finishStep(long nowMs);
+    /** Applies the reports, does as much of the upkeep that is due as the budget allows, and ends the step. */
+    Step finishStep(long nowMs, Budget budget);
+
+    default Step finishStep(long nowMs) {
+        return finishStep(nowMs, Budget.AMPLE);
+    }
 
     /** For the alerts, which alone decide when a track has ceased to be a casualty. Using it leaves the last step valid. */
     Fleet fleet();
-
-    /** More reports are coming than can be taken, so parts of each sensor's time are being skipped. */
-    default void noteOverload() {}
-
-    /** The next step reviews only the tracks on the screen, adds only a few besides casualties, and aligns few radars. The rest stays due. */
-    default void putOffUpkeep() {}
-
-    /** From now on a step leaves its further reviews to the next, once this is false. */
-    default void limitReviews(BooleanSupplier hasTime) {}
-
-    /** The same for the tracks that wait to be shown. Casualties never wait. */
-    default void limitShowing(BooleanSupplier hasTime) {}
-
-    /** Overload has closed these {@link harborwatch.model.Thinning#areaOf areas} to plots. Call it at each step while that lasts. */
-    default void noteClosed(IntSet areas) {}
 
     List<SensorEstimate> sensorEstimates();
 }

@@ -48,11 +48,16 @@ final class Desk {
     int departures;
     int tracksHandedOff;
     long nowMs = START_MS;
+    /** What each step may spend. */
+    long work = Budget.AMPLE.work();
 
     private final Watches watches;
     private final Owners owners;
     private final Position origin;
     private final List<Tracker> trackers = new ArrayList<>();
+    /** For the next step only. */
+    private final Map<Tracker, Budget> budgets = new HashMap<>();
+
     private final Observations pending = new Observations();
     private final Set<Long> unapplied = new HashSet<>();
     private final Map<Long, Long> versions = new HashMap<>();
@@ -148,12 +153,12 @@ final class Desk {
     /** Tells the owner of a place that overload has closed its area. */
     void close(double eastM, double northM) {
         Position at = new Position().set(origin.latE7, origin.lonE7).move(eastM, northM);
-        trackers.get(owners.at(at.latE7, at.lonE7))
-                .noteClosed(IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7))));
+        var area = IntSet.of(Thinning.areaOf(Cells.leafAt(at.latE7, at.lonE7)));
+        budgets.put(trackers.get(owners.at(at.latE7, at.lonE7)), new Budget(work, false, area));
     }
 
     void overload() {
-        trackers.forEach(Tracker::noteOverload);
+        trackers.forEach(tracker -> budgets.put(tracker, Budget.of(work).losingScans(IntSet.of())));
     }
 
     void restate(long identity) {
@@ -187,7 +192,8 @@ final class Desk {
                 }
             }
             trackers.get(number).observe(own, nowMs);
-            Step step = trackers.get(number).finishStep(nowMs);
+            Budget budget = Objects.requireNonNullElse(budgets.remove(trackers.get(number)), Budget.of(work));
+            Step step = trackers.get(number).finishStep(nowMs, budget);
             inTransit.add(watches.step(number, step, trackers.get(number).fleet(), nowMs));
             publish(number, step);
         }

@@ -114,7 +114,7 @@ class LargeTakeoverTest {
             startNs = threads.getCurrentThreadCpuTime();
         }
 
-        assertThat(tracker.useSpareTime()).as("some are still unread").isFalse();
+        assertThat(tracker.unreadTracks()).isZero();
         assertThat(table.rows().size()).isEqualTo(Tracking.MOST_TRACKS);
         return steps;
     }

@@ -51,12 +51,12 @@ import harborwatch.stream.transfer.RowShipping;
 import harborwatch.stream.transfer.SharedCells;
 import harborwatch.stream.transfer.StalledCalls;
 import harborwatch.stream.transfer.TransferSender;
+import harborwatch.tracking.Budget;
 import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
 import harborwatch.tracking.track.Part;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -98,8 +98,7 @@ final class Composer {
 
     private final Observations admitted = new Observations();
     private final SharedCells sharedCells;
-    private final UpkeepTime reviewTime;
-    private final UpkeepTime showingTime;
+    private final StepBudget pace = new StepBudget();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -109,7 +108,7 @@ final class Composer {
     private @Nullable Watch watch;
     private @Nullable Tracking tracker;
     private @Nullable TrackRows onTrial;
-    private @Nullable RuntimeException failureBetweenSteps;
+    private Budget budget = pace.next(false);
     private ShardCounters received;
     private CellMap recordedOwnership;
     private long logTime;
@@ -130,8 +129,6 @@ final class Composer {
         this.meter = meter;
         logTime = context.time().disproves(state.logTime) ? context.time().nowMs() : state.logTime;
         sharedCells = new SharedCells(logTime);
-        reviewTime = UpkeepTime.forReviews(context::monotonicMs);
-        showingTime = UpkeepTime.forShowing(context::monotonicMs);
         stoppedAt = state.trackedUntilMs == 0 ? logTime : Math.min(state.trackedUntilMs, logTime);
         tracksBorn = state.tracksBorn;
         dependencies = state.dependencies;
@@ -214,9 +211,9 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
-        tracking.limitReviews(reviewTime.beginNow());
-        tracking.limitShowing(showingTime.beginWhenAsked());
-        Step step = tracking.finishStep(logTime);
+        long beganNanos = context.nanoTime().getAsLong();
+        Step step = tracking.finishStep(logTime, budget);
+        pace.onStep(step.work(), (double) (context.nanoTime().getAsLong() - beganNanos) / 1e6);
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);
         }
@@ -309,31 +306,13 @@ final class Composer {
         }
     }
 
-    void noteOverload(IntSet closedAreas) {
-        if (tracker != null) {
-            tracker.noteOverload();
-            tracker.noteClosed(closedAreas);
-        }
+    StepBudget pace() {
+        return pace;
     }
 
-    void putOffUpkeep() {
-        if (tracker != null) {
-            tracker.putOffUpkeep();
-        }
-    }
-
-    /** See {@link Tracking#useSpareTime}. A failure is left for the next step, which knows what to do about one. */
-    boolean useSpareTime() {
-        try {
-            return tracker != null && failureBetweenSteps == null && tracker.useSpareTime();
-        } catch (RuntimeException failure) {
-            failureBetweenSteps = failure;
-            return false;
-        }
-    }
-
-    long upkeepMs() {
-        return reviewTime.spentMs() + showingTime.spentMs();
+    /** For the next step. */
+    void budget(Budget next) {
+        budget = next;
     }
 
     long tracksBorn() {
@@ -367,9 +346,6 @@ final class Composer {
     }
 
     private Tracking tracker() {
-        if (failureBetweenSteps != null) {
-            throw failureBetweenSteps;
-        }
         if (tracker == null) {
             tracker = context.trackers().apply(territory, this::newTrackId);
             TrackRows tracks = onTrial == null ? state.tracks() : onTrial;

@@ -99,8 +99,7 @@ public final class ShardReplica implements LogMachine {
         if (worker != null && (worker.isStalled() || worker.isAheadOfTime())) {
             resign();
         }
-        long waitMs = worker == null ? STANDBY_POLL_MS : worker.poll();
-        return worker != null && worker.useSpareTime() ? 0 : waitMs;
+        return worker == null ? STANDBY_POLL_MS : worker.poll();
     }
 
     @Override

@@ -37,6 +37,7 @@ import harborwatch.stream.shard.ShardState;
 import harborwatch.stream.shard.ShardTerritory;
 import harborwatch.stream.shard.Slice;
 import harborwatch.stream.transfer.TransferSender;
+import harborwatch.tracking.Budget;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -178,11 +179,6 @@ final class Worker {
             appendRecord(clusterTime);
         }
         return Math.max(0, nextRecordAtMs() - context.monotonicMs());
-    }
-
-    /** Returns true if it has more to do with spare time. */
-    boolean useSpareTime() {
-        return !queue.hasFullStep() && stepper.composer().useSpareTime();
     }
 
     /** A tracker cannot go back in time, so it takes a new worker to do so. */
@@ -446,12 +442,12 @@ final class Worker {
             asks.offerTo(record);
             overdue.onStep(clusterTime, lastRecordAtMs);
         }
-        if (queue.losesScans(lastRecordAtMs)) {
-            stepper.composer().noteOverload(queue.plan().thinning().closed());
-        }
-        if (queue.putsRowsFirst(lastRecordAtMs)) {
-            stepper.composer().putOffUpkeep();
-        }
+        Budget budget = stepper.composer().pace().next(queue.putsRowsFirst(lastRecordAtMs));
+        stepper.composer()
+                .budget(
+                        queue.losesScans(lastRecordAtMs)
+                                ? budget.losingScans(queue.plan().thinning().closed())
+                                : budget);
         long bornBefore = stepper.composer().tracksBorn();
         boolean takesRows = lastRecordAtMs >= rowsHeldUntilMs();
         lastRowsAtMs = takesRows ? lastRecordAtMs : lastRowsAtMs;
@@ -477,7 +473,7 @@ final class Worker {
         if (takesRows) {
             queue.onStepDone(
                     restores ? Double.NaN : tookMs,
-                    stepper.composer().upkeepMs(),
+                    stepper.composer().pace().upkeepMs(),
                     commitMs,
                     stepper.composer().tracksBorn() - bornBefore,
                     context.monotonicMs());

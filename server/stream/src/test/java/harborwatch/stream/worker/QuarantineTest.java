@@ -45,7 +45,8 @@ class QuarantineTest {
     };
 
     private int bytesPerRow;
-    private boolean failsInSpareTime;
+    private boolean failsInALaterStep;
+    private int stepsSinceTakeover;
     private final ShardRig rig = new ShardRig((territory, ids) -> faulty(new Tracker(territory, ids)));
 
     @Test
@@ -197,16 +198,16 @@ class QuarantineTest {
                         commit.tracks().size() == 10 && commit.tracks().status(9) == Status.ENDED);
     }
 
-    @ParameterizedTest(name = "first read in spare time: {0}")
+    @ParameterizedTest(name = "first read in a later step: {0}")
     @ValueSource(booleans = {false, true})
     void oneTrackThatNoTrackerCanRestoreEndsAlone(boolean isReadLater) {
         rig.replica.onLeader(1);
         rig.submit(1, rig.reports("ais", 0, 100, 0));
         rig.verdicts(1, 1, 100);
         long faulty = rig.replica.snapshot().tracks().id(37);
-        failsInSpareTime = isReadLater;
+        failsInALaterStep = isReadLater;
         bug = (call, argument) -> {
-            failsInSpareTime &= !call.equals("restore");
+            failsInALaterStep &= !call.equals("restore");
             if (argument instanceof TrackRows rows
                     && !(isReadLater && call.equals("takeOver"))
                     && IntStream.range(0, rows.size()).anyMatch(row -> rows.id(row) == faulty)) {
@@ -264,7 +265,7 @@ class QuarantineTest {
                     for (Object argument : Objects.requireNonNullElse(arguments, new Object[0])) {
                         bug.accept(method.getName(), argument instanceof TrackTable table ? table.rows() : argument);
                     }
-                    if (failsInSpareTime && method.getName().equals("useSpareTime")) {
+                    if (failsInALaterStep && method.getName().equals("finishStep") && stepsSinceTakeover++ > 0) {
                         throw new IllegalStateException("planted");
                     }
                     try {

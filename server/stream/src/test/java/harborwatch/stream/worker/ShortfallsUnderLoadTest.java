@@ -57,7 +57,6 @@ class ShortfallsUnderLoadTest {
     }
 
     @Test
-    @KnownBug("c5-fault-suite-not-clean")
     void aWorkerThatWasFrozenForThreeSecondsCatchesUp() {
         settled(8_000);
 

@@ -2,6 +2,7 @@ package harborwatch.stream.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
 import harborwatch.tracking.pipeline.Tracker;
 import java.lang.reflect.Proxy;
@@ -12,7 +13,11 @@ class StarvedStepTest {
     private static final long TERM = 1;
     private static final int PLOTS = 400;
 
-    private long starvedMs;
+    /** A core on which the reviews of all plots take over two seconds. */
+    private static final int WORK_A_MS = 400;
+
+    private boolean isStarved;
+    private long longestStepMs;
     private final ShardRig rig = new ShardRig((territory, ids) -> starved(new Tracker(territory, ids)));
 
     @Test
@@ -22,22 +27,22 @@ class StarvedStepTest {
         rig.verdicts(TERM, 1, PLOTS);
         assertThat(rig.replica.snapshot().tracks().size()).isEqualTo(PLOTS);
 
+        isStarved = true;
         while (ended() == 0) {
             step();
         }
 
-        starvedMs = 600;
+        longestStepMs = 0;
         rig.nowMs += 1_000;
-        int before = ended();
         step();
-        assertThat(ended() - before).isBetween(1, PLOTS / 10);
         assertThat(ended()).isLessThan(PLOTS / 2);
 
-        long untilMs = rig.nowMs + 2_000;
+        long untilMs = rig.nowMs + 4_000;
         while (rig.nowMs < untilMs) {
             step();
         }
         assertThat(ended()).isEqualTo(PLOTS);
+        assertThat(longestStepMs).isLessThan(600);
     }
 
     private void step() {
@@ -52,8 +57,12 @@ class StarvedStepTest {
     private Tracking starved(Tracking real) {
         return (Tracking) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Tracking.class}, (_, method, arguments) -> {
-                    rig.nowMs += method.getName().equals("finishStep") ? starvedMs : 0;
-                    return method.invoke(real, arguments);
+                    Object result = method.invoke(real, arguments);
+                    if (isStarved && result instanceof Step step) {
+                        rig.nowMs += step.work().spent() / WORK_A_MS;
+                        longestStepMs = Math.max(longestStepMs, step.work().spent() / WORK_A_MS);
+                    }
+                    return result;
                 });
     }
 }

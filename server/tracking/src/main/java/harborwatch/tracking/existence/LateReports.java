@@ -12,10 +12,11 @@ import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.gating.Gate;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.rows.Budget;
+import harborwatch.tracking.rows.Allowance;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.state.Meter;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Track;
@@ -118,8 +119,8 @@ public final class LateReports {
     }
 
     /** Call it once a step, after the reports. A trail that the budget does not reach is due again at its review. */
-    public void refilter(Budget budget) {
-        for (int i = 0; i < due.size() && budget.spend(Budget.REFILTER); i++) {
+    public void refilter(Allowance allowance) {
+        for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
             Track track = due.get(i);
             if (tracks.holds(track) && !track.isGhost() && track.trailGain > 0) {
                 track.trailGain = 0;

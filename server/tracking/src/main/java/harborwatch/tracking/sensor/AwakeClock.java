@@ -11,7 +11,6 @@ public final class AwakeClock {
     private long resumedAwakeMs;
     private long overloadedAwakeMs = Long.MIN_VALUE;
     private long overloadedSinceMs;
-    private boolean isUpkeepPutOff;
     private Outage outage = Outage.NONE;
     /** The last, however short. */
     private Outage downtime = Outage.NONE;
@@ -76,15 +75,6 @@ public final class AwakeClock {
     /** What this clock would have said at an earlier time, had it been running. */
     public long awakeAt(long timeMs) {
         return awakeMs - Math.max(0, nowMs - timeMs - downtime.lostMs(timeMs, nowMs) - before.lostMs(timeMs, nowMs));
-    }
-
-    public void setUpkeepPutOff(boolean isPutOff) {
-        isUpkeepPutOff = isPutOff;
-    }
-
-    /** Whether reports are waiting for this step, so that it should do little else. */
-    public boolean isUpkeepPutOff() {
-        return isUpkeepPutOff;
     }
 
     public void noteOverload() {

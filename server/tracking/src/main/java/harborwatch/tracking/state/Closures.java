@@ -25,7 +25,7 @@ public final class Closures {
         if (clock.awakeMs() - latestAwakeMs > Tuning.QUIET_TO_END_MS) {
             closedAwakeMs.clear();
         }
-        latestAwakeMs = clock.awakeMs();
+        latestAwakeMs = areas.isEmpty() ? latestAwakeMs : clock.awakeMs();
         areas.forEach((int area) -> closedAwakeMs.put(area, latestAwakeMs));
     }
 

@@ -21,13 +21,13 @@ import java.util.function.LongPredicate;
 
 /**
  * The committed tracks that a new tracker has yet to read. A track is read as soon as anything looks for its id, its
- * identity or its place, so no rule can tell that it was missing. The rest are read in spare time. See journal/takeover.md.
+ * identity or its place, so no rule can tell that it was missing. The rest are read as budgets allow. See journal/takeover.md.
  */
 public final class Unread {
     /** By then all are read, since they are listed by where they can be until then. */
     private static final long LONGEST_MS = 8_000;
 
-    /** Until then, they wait for spare time. */
+    /** Until then, they wait for a step with work to spare. */
     private static final long PATIENCE_MS = 3_000;
 
     private static final Tiling[] TILINGS = {new Tiling(16), new Tiling(19)};

@@ -67,6 +67,18 @@ public final class Rota {
         }
     }
 
+    /** How many are due in the turns that have passed. */
+    public int countOverdue(long awakeMs) {
+        int count = 0;
+        for (long late = turn; late < Math.min(awakeMs / TURN_MS + 1, turn + TURNS); late++) {
+            IntArrayList slots = slotsByTurn[(int) (late % TURNS)];
+            for (int i = late == turn ? next : 0; i < slots.size(); i++) {
+                count += timers.isDue(slots.getInt(i)) ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
     private void findDue(IntArrayList slots) {
         for (; next < slots.size() && due.size() < REVIEWS_AT_ONCE; next++) {
             if (timers.isDue(slots.getInt(next))) {

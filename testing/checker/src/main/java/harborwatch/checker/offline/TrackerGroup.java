@@ -5,12 +5,14 @@ import harborwatch.model.CellSet;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
 import harborwatch.simulator.sensor.Packet;
+import harborwatch.tracking.Budget;
 import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.existence.DoubleOdds;
 import harborwatch.tracking.pipeline.Tracker;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,9 +97,9 @@ public final class TrackerGroup {
         members.forEach(member -> restart(member.number, nowMs));
     }
 
-    /** Tells every tracker that reports are being refused. */
+    /** Tells every tracker in its next step that reports are being refused. */
     void noteOverload() {
-        members.forEach(member -> member.tracker.noteOverload());
+        members.forEach(member -> member.budget = Budget.AMPLE.losingScans(IntSet.of()));
     }
 
     /** Moves a cell that has one owner. Call it between a step and the next routing. */
@@ -125,6 +127,7 @@ public final class TrackerGroup {
         final TrackTable committed = new TrackTable();
         final List<LongConsumer> waiting = new ArrayList<>();
         Tracker tracker;
+        Budget budget = Budget.AMPLE;
         byte[] sensorModels = {};
         long steppedMs;
         boolean isStopped;
@@ -142,7 +145,8 @@ public final class TrackerGroup {
             steppedMs = nowMs;
             long began = System.nanoTime();
             tracker.observe(admitted, nowMs);
-            Step step = tracker.finishStep(nowMs);
+            Step step = tracker.finishStep(nowMs, budget);
+            budget = Budget.AMPLE;
             trackerNanos += System.nanoTime() - began;
             admitted.clear();
             committed.apply(step.changes());
