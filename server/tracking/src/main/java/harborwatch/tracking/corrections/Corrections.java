@@ -229,7 +229,7 @@ public final class Corrections {
     }
 
     private boolean isVouchedFor(Track track) {
-        return clock.awakeMs() < track.vouchedUntilAwakeMs && track.isOnScreen();
+        return clock.awakeMs() < track.doubts.vouchedUntilAwakeMs && track.isOnScreen();
     }
 
     /** One that cannot be carried out is listed all the same, as every saved observation is. */
@@ -377,7 +377,7 @@ public final class Corrections {
         }
         if (survivor != null) {
             // The tracker must not merge at once what a supervisor has just called two.
-            track.distinctUntilMs = survivor.distinctUntilMs = clock.nowMs() + Tracing.DISTINCT_MS;
+            track.doubts.distinctUntilMs = survivor.doubts.distinctUntilMs = clock.nowMs() + Tracing.DISTINCT_MS;
         }
         lift(track);
         track.status = Status.LIVE;

@@ -47,7 +47,7 @@ public final class Muster {
         Course boat = Course.of(dormant);
         int[] asked = callRoll(dormant, roll);
         // Another shard's ships were not known when the outage ended.
-        dormant.wasAloneInOutage &= asked.length == 0;
+        dormant.doubts.wasAloneInOutage &= asked.length == 0;
         if (roll.hasNews) {
             roll.hasNews = false;
             dormant.trackerStateIsDue();

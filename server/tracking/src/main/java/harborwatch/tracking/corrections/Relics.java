@@ -114,6 +114,6 @@ final class Relics {
         to.transponder.firstMs = to.transponder.heardMs = from.transponder.heardMs;
         to.transponder.intervalS = from.transponder.intervalS;
         to.transponder.fix = from.transponder.fix;
-        to.vouchedUntilAwakeMs = from.vouchedUntilAwakeMs;
+        to.doubts.vouchedUntilAwakeMs = from.doubts.vouchedUntilAwakeMs;
     }
 }

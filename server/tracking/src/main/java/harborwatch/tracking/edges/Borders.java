@@ -9,6 +9,7 @@ import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.track.Custody;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -67,28 +68,29 @@ public final class Borders {
         forgetIfRevised();
         long nowMs = clock.nowMs();
         double spareM = track.isFlying() ? 0 : clearanceM(track) - reachM(track, nowMs);
-        track.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
+        track.custody.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
         if (spareM > 0) {
-            if (track.neighbours.length > 0) {
-                track.neighbours = Track.NOBODY;
-                track.surveyedMs = Long.MIN_VALUE;
+            if (track.custody.neighbours.length > 0) {
+                track.custody.neighbours = Custody.NOBODY;
+                track.custody.surveyedMs = Long.MIN_VALUE;
             }
-            return Track.NOBODY;
+            return Custody.NOBODY;
         }
-        boolean mayHaveSwerved = track.hits < Tuning.PREDICTABLE_HITS && track.hits != track.surveyedHits;
+        boolean mayHaveSwerved = track.hits < Tuning.PREDICTABLE_HITS && track.hits != track.custody.surveyedHits;
         if (mayHaveSwerved
-                || track.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
-            track.surveyedHits = track.hits;
+                || track.custody.surveyedMs <= Math.max(revisedMs, nowMs - (track.isLive() ? FORESIGHT_MS : 0) - 1)) {
+            track.custody.surveyedHits = track.hits;
             found.clear();
             addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
             if (track.wasEverLive && track.speedSquared() > 1) {
                 addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
             }
-            track.neighbours = found.isEmpty() ? Track.NOBODY : found.toIntArray();
-            track.surveyedMs = nowMs;
-            track.isClearOfEdge = !found.isEmpty() && track.isAtEase && !track.isFlying() && staysClear(track, nowMs);
+            track.custody.neighbours = found.isEmpty() ? Custody.NOBODY : found.toIntArray();
+            track.custody.surveyedMs = nowMs;
+            track.custody.isClearOfEdge =
+                    !found.isEmpty() && track.isAtEase && !track.isFlying() && staysClear(track, nowMs);
         }
-        return track.neighbours;
+        return track.custody.neighbours;
     }
 
     int[] neighboursWithin(Track track, double distanceM) {
@@ -210,6 +212,6 @@ public final class Borders {
             }
         }
         owners.remove(territory.self());
-        return owners.isEmpty() ? Track.NOBODY : owners.toIntArray();
+        return owners.isEmpty() ? Custody.NOBODY : owners.toIntArray();
     }
 }

@@ -18,6 +18,7 @@ import harborwatch.tracking.rows.RowCodec;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Custody;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Timers;
 import harborwatch.tracking.track.Track;
@@ -89,7 +90,7 @@ public final class Ghosts {
         this.tracks = tracks;
         this.sensors = sensors;
         this.changes = changes;
-        changes.onClosing(track -> send(track, Track.NOBODY, 0));
+        changes.onClosing(track -> send(track, Custody.NOBODY, 0));
         this.borders = borders;
         this.clock = clock;
         codec = new RowCodec(tracks);
@@ -100,8 +101,8 @@ public final class Ghosts {
 
     /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
     public void announce(Track track) {
-        if (!track.isAnnounced) {
-            track.isAnnounced = true;
+        if (!track.custody.isAnnounced) {
+            track.custody.isAnnounced = true;
             announced.add(track);
         }
     }
@@ -110,7 +111,7 @@ public final class Ghosts {
     public boolean askForNamesakes(Track track) {
         inquiries.consider(track);
         send(track, audienceOf(track), REVIEW_MS);
-        return track.shownTo.length > 0;
+        return track.custody.shownTo.length > 0;
     }
 
     /** True if another live track has its identity, on any shard. Call it at each review of a live track. */
@@ -133,8 +134,8 @@ public final class Ghosts {
         int[] audience = inquiries.withRivals(track, audienceOf(track));
         if (track.isLive()
                 || track.isSuppressed()
-                || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.renewalAwakeMs
-                || !Arrays.equals(audience, track.shownTo)) {
+                || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.custody.renewalAwakeMs
+                || !Arrays.equals(audience, track.custody.shownTo)) {
             send(track, audience, restMs);
         }
     }
@@ -191,7 +192,7 @@ public final class Ghosts {
     /** By neighbour. */
     public SortedMap<Integer, byte[]> take() {
         for (Track track : announced) {
-            track.isAnnounced = false;
+            track.custody.isAnnounced = false;
             if (tracks.holds(track) && !track.isGhost()) {
                 send(
                         track,
@@ -218,7 +219,7 @@ public final class Ghosts {
 
     /** For a track that has just been handed over. */
     void keepAsGhost(Track track, int neighbour) {
-        track.shownTo = Track.NOBODY;
+        track.custody.shownTo = Custody.NOBODY;
         track.restsUntilAwakeMs = 0;
         haunt(track, neighbour, REVIEW_MS);
     }
@@ -226,7 +227,7 @@ public final class Ghosts {
     private void haunt(Track ghost, int owner, long renewalMs) {
         tracks.setOwner(ghost, owner);
         ghost.heardAwakeMs = clock.awakeMs();
-        ghost.renewalAwakeMs = clock.awakeMs() + renewalMs;
+        ghost.custody.renewalAwakeMs = clock.awakeMs() + renewalMs;
         setTimer(ghost);
     }
 
@@ -235,7 +236,7 @@ public final class Ghosts {
     }
 
     private static long lapseAwakeMs(Track ghost) {
-        return 2 * ghost.renewalAwakeMs - ghost.heardAwakeMs + GRACE_MS;
+        return 2 * ghost.custody.renewalAwakeMs - ghost.heardAwakeMs + GRACE_MS;
     }
 
     private void fetchKnown(TrackRows rows) {
@@ -281,7 +282,7 @@ public final class Ghosts {
         }
         boolean isOurs = survivor != null && !survivor.isGhost();
         if (survivor != null && isOurs) {
-            write(survivor, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+            write(survivor, ghost.ghostOf, ghost.custody.renewalAwakeMs - clock.awakeMs());
         }
         if ((isOurs || asked.shard() == territory.self()) && !found.equals(asked)) {
             messageFor(ghost.ghostOf).redirections.addAll(LongList.of(ghost.id, found.id(), found.shard()));
@@ -314,7 +315,7 @@ public final class Ghosts {
         if (namesake != null && !namesake.isGhost()) {
             tracks.timers.wake(namesake);
             if ((namesake.isLive() || namesake.bars(ghost)) && (!ghost.isLive() || ghost.hits == 1)) {
-                write(namesake, ghost.ghostOf, ghost.renewalAwakeMs - clock.awakeMs());
+                write(namesake, ghost.ghostOf, ghost.custody.renewalAwakeMs - clock.awakeMs());
             }
         }
     }
@@ -342,7 +343,7 @@ public final class Ghosts {
     }
 
     private void send(Track track, int[] audience, long restMs) {
-        for (int neighbour : track.shownTo) {
+        for (int neighbour : track.custody.shownTo) {
             if (!Ints.contains(audience, neighbour)) {
                 messageFor(neighbour).withdrawn.add(track.id);
             }
@@ -351,8 +352,8 @@ public final class Ghosts {
         for (int neighbour : audience) {
             write(track, neighbour, renewalMs);
         }
-        track.shownTo = audience;
-        track.renewalAwakeMs = clock.awakeMs() + renewalMs;
+        track.custody.shownTo = audience;
+        track.custody.renewalAwakeMs = clock.awakeMs() + renewalMs;
     }
 
     private void write(Track track, int neighbour, long renewalMs) {

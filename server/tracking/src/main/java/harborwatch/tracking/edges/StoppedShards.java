@@ -61,16 +61,16 @@ public final class StoppedShards {
 
     /** Call it when a track is first live. */
     public void findOrigin(Track track) {
-        int before = track.cameFrom;
-        track.cameFrom = Track.NONE;
+        int before = track.custody.cameFrom;
+        track.custody.cameFrom = Track.NONE;
         if (!stoppedAtMs.isEmpty()) {
             for (int shard : borders.neighboursAround(track, FURTHEST_M)) {
                 if (stoppedAtMs.containsKey(shard) && mayHaveLeft(track, shard)) {
-                    track.cameFrom = shard;
+                    track.custody.cameFrom = shard;
                 }
             }
         }
-        if (track.cameFrom != before) {
+        if (track.custody.cameFrom != before) {
             track.trackerStateIsDue();
         }
     }
@@ -80,23 +80,23 @@ public final class StoppedShards {
         if (!stoppedAtMs.isEmpty() && isNewcomer(track)) {
             findOrigin(track);
         }
-        if (track.cameFrom == Track.NONE) {
+        if (track.custody.cameFrom == Track.NONE) {
             return false;
         }
-        if (!territory.isReachable(track.cameFrom)) {
-            track.doubtedAwakeMs = clock.awakeMs();
+        if (!territory.isReachable(track.custody.cameFrom)) {
+            track.doubts.doubtedAwakeMs = clock.awakeMs();
         }
-        if (clock.awakeMs() - Tuning.OUTAGE_MS > track.doubtedAwakeMs) {
-            track.cameFrom = Track.NONE;
+        if (clock.awakeMs() - Tuning.OUTAGE_MS > track.doubts.doubtedAwakeMs) {
+            track.custody.cameFrom = Track.NONE;
         }
-        return track.cameFrom != Track.NONE;
+        return track.custody.cameFrom != Track.NONE;
     }
 
     /** An older track can take the name of a craft that has come out. */
     private boolean isNewcomer(Track track) {
         long firstMs = track.hasIdentity() ? track.transponder.firstMs : track.birthMs;
         return (track.hits <= HITS_TO_KNOW_COURSE
-                        || (track.cameFrom == Track.NONE && track.timeMs - firstMs < NEWLY_NAMED_MS))
+                        || (track.custody.cameFrom == Track.NONE && track.timeMs - firstMs < NEWLY_NAMED_MS))
                 && stoppedAtMs.values().longStream().anyMatch(atMs -> firstMs > atMs - UNNOTICED_MS);
     }
 

@@ -37,7 +37,7 @@ public final class Casualties {
             return false;
         }
         long patienceMs = track.overdueMs() + (long) (GAPS_TO_LOSE * track.usualGapMs);
-        long excusedMs = track.wasAloneInOutage ? track.downtimeMs : 0;
+        long excusedMs = track.doubts.wasAloneInOutage ? track.downtimeMs : 0;
         return timeMs - track.timeMs - excusedMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
     }
 
@@ -132,7 +132,7 @@ public final class Casualties {
         return track.isInDistress()
                 && !plot.signals()
                 && !neighbour.isInDistress()
-                && (isEstablished || (track.hasCompany && neighbour.id == track.companionId));
+                && (isEstablished || (track.hasCompany && neighbour.id == track.companion().id));
     }
 
     /** A person in the water is not the ship beside him, however close. A ship that calls for one has her own identity. */

@@ -115,7 +115,7 @@ public final class Foresight {
     /** Call it once a plot has moved a flight on. One that stalls it was not its own, and no rule for flights would now hold the track. */
     public static void doubtIfStalled(Track track, double beforeMps, long awakeMs) {
         if (!track.isFlying() && track.speedMps() < beforeMps / 2 && track.isOnScreen() && !track.hasIdentity()) {
-            track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, awakeMs + STALLED_MS);
+            track.doubts.doubtedAwakeMs = Math.max(track.doubts.doubtedAwakeMs, awakeMs + STALLED_MS);
         }
     }
 

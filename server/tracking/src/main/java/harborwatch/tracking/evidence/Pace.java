@@ -66,7 +66,7 @@ public final class Pace {
         if (patch == null || awakeMs - track.plotAwakeMs >= KEPT_MS) {
             return 0;
         }
-        return patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.countedAwakeMs));
+        return patch.plots * fading(awakeMs - patch.plotAwakeMs) * (1 - fading(awakeMs - track.doubts.countedAwakeMs));
     }
 
     /** How many plots its neighbours have had since its last. */

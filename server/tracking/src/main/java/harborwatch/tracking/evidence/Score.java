@@ -65,7 +65,7 @@ public final class Score {
     /** Takes back what a track has earned. */
     public static void discredit(Track track) {
         track.score = (float) Math.min(track.score, TO_END_UNPROVEN - 1);
-        track.vouchedUntilAwakeMs = track.hasIdentity() ? track.vouchedUntilAwakeMs : 0;
+        track.doubts.vouchedUntilAwakeMs = track.hasIdentity() ? track.doubts.vouchedUntilAwakeMs : 0;
     }
 
     /** Makes a track that was once live just hopeless, so that one fix gives it hope again. */

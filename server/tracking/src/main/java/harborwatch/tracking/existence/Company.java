@@ -58,23 +58,23 @@ public final class Company {
         if (!casualty.hasCompany || casualty.isGhost() || plot.signals()) {
             return false;
         }
-        Track companion = tracks.withId(casualty.companionId);
+        Track companion = tracks.withId(casualty.companion().id);
         return companion == null || plot.timeMs - companion.timeMs > companion.overdueMs();
     }
 
     /** For a casualty whose second plot has proved to be a boat's, which may have a track. */
     public static void begin(Track casualty, @Nullable Track boat, Measurement way) {
         casualty.hasCompany = true;
-        casualty.companionId = boat == null ? 0 : boat.id;
-        casualty.companyMs = casualty.timeMs;
-        casualty.companionWay = way;
-        casualty.secondPlot = null;
+        casualty.companion().id = boat == null ? 0 : boat.id;
+        casualty.companion().togetherMs = casualty.timeMs;
+        casualty.companion().way = way;
+        casualty.companion().secondPlot = null;
         casualty.ends = casualty.ends.ofTwoBoats();
     }
 
     /** Call it for the only plot that a scan has for a casualty and its companion. True once such plots show that the companion has gone. */
     public static boolean isSeenAlone(Track casualty, Report plot, Tracks tracks) {
-        Measurement way = casualty.companionWay;
+        Measurement way = casualty.companion().way;
         if (way == null) {
             return false;
         }
@@ -86,10 +86,10 @@ public final class Company {
                         .distanceSquared()
                 - miss.at(at.east - led.x - casualty.echoEastM, at.north - led.y - casualty.echoNorthM)
                         .distanceSquared();
-        casualty.aloneOdds = (float)
-                Math.clamp(casualty.aloneOdds + Math.min(lead / 2, MOST_PER_PLOT), -MOST_PER_PLOT, 2 * TO_BE_ALONE);
-        boolean isAlone = casualty.aloneOdds > TO_BE_ALONE;
-        casualty.seenAloneMs = isAlone ? plot.timeMs : casualty.seenAloneMs;
+        casualty.companion().aloneOdds = (float) Math.clamp(
+                casualty.companion().aloneOdds + Math.min(lead / 2, MOST_PER_PLOT), -MOST_PER_PLOT, 2 * TO_BE_ALONE);
+        boolean isAlone = casualty.companion().aloneOdds > TO_BE_ALONE;
+        casualty.companion().seenAloneMs = isAlone ? plot.timeMs : casualty.companion().seenAloneMs;
         return isAlone;
     }
 
@@ -100,13 +100,13 @@ public final class Company {
         }
         Track nearest = nearestCompanion(casualty);
         if (nearest != null) {
-            casualty.companionId = nearest.id;
-            if (nearest.timeMs > casualty.companyMs
+            casualty.companion().id = nearest.id;
+            if (nearest.timeMs > casualty.companion().togetherMs
                     && Math.abs(nearest.sight.timeMs - casualty.sight.timeMs) < SAME_SCAN_MS) {
-                casualty.companionWay = stationOf(nearest, casualty);
-                casualty.aloneOdds = 0;
+                casualty.companion().way = stationOf(nearest, casualty);
+                casualty.companion().aloneOdds = 0;
             }
-            casualty.companyMs = Math.max(casualty.companyMs, nearest.timeMs);
+            casualty.companion().togetherMs = Math.max(casualty.companion().togetherMs, nearest.timeMs);
         }
         boolean hasCompany = nearest != null || (casualty.hasCompany && !isAloneAgain(casualty));
         if (hasCompany != casualty.hasCompany) {
@@ -150,7 +150,7 @@ public final class Company {
                 || (other.hasIdentity() && other.identity == casualty.identity)) {
             return false;
         }
-        if (casualty.hasCompany && (other.id == casualty.companionId || other.isOnScreen())) {
+        if (casualty.hasCompany && (other.id == casualty.companion().id || other.isOnScreen())) {
             return true;
         }
         Detections.Overlap overlap = tracks.detections.overlap(casualty, other, sensors, WINDOW_MS, WINDOW_SCANS);
@@ -167,11 +167,13 @@ public final class Company {
     }
 
     private boolean isAloneAgain(Track casualty) {
-        Track companion = tracks.withId(casualty.companionId);
+        Track companion = tracks.withId(casualty.companion().id);
         boolean hasDrawnOff = companion != null && gapM(casualty, companion) > PARTED * reachM(casualty);
         return hasDrawnOff
-                || Math.max(Math.max(casualty.transponder.heardMs, casualty.distressMs), casualty.seenAloneMs)
-                        > casualty.companyMs + ALONE_MS;
+                || Math.max(
+                                Math.max(casualty.transponder.heardMs, casualty.distressMs),
+                                casualty.companion().seenAloneMs)
+                        > casualty.companion().togetherMs + ALONE_MS;
     }
 
     private static double gapM(Track casualty, Track other) {

@@ -115,13 +115,13 @@ final class Distinctness {
     /** Only a report lifts the doubt of a track that may have been left behind, however far the two drift apart. */
     boolean staysInDoubt(Track track) {
         return track.isUnconfirmed
-                && track.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS
+                && track.doubts.doubtedAwakeMs > track.heardAwakeMs + UNFED_MS
                 && (isUnfed(track) || isUnwatched(track) || tracks.holders.namesake(track) != null);
     }
 
     /** A doubt must last until the track that has raised it looks again. */
     private void doubt(Track track, long forMs) {
-        track.doubtedAwakeMs = Math.max(track.doubtedAwakeMs, clock.awakeMs() + forMs);
+        track.doubts.doubtedAwakeMs = Math.max(track.doubts.doubtedAwakeMs, clock.awakeMs() + forMs);
     }
 
     private long dozeMs(Track track) {

@@ -38,7 +38,7 @@ final class DoubleFeatures {
 
     private void measureItsPlace(Track track, Neighbourhood neighbourhood) {
         set(Feature.GAP, logShare(neighbourhood.gapM, 50, 15, 300));
-        set(Feature.CLOSEST_PASS, logShare(track.nearestM, 50, 15, 300));
+        set(Feature.CLOSEST_PASS, logShare(track.doubts.nearestM, 50, 15, 300));
         set(Feature.SECOND_GAP, logShare(neighbourhood.secondGapM, 50, 15, 150));
         set(Feature.CROWD, logShare(neighbourhood.crowd, 1, 0, 20));
         set(Feature.CONTENDERS, Math.min(neighbourhood.contenders, 4));
@@ -58,7 +58,7 @@ final class DoubleFeatures {
         set(Feature.EVIDENCE, track.evidence - 3);
         set(Feature.EVIDENCE_AGAINST_NEIGHBOURS, track.evidence - neighbourhood.evidence);
         set(Feature.LASTING_EVIDENCE, track.lastingEvidence - 3);
-        set(Feature.MISFIT, track.misfit - 2);
+        set(Feature.MISFIT, track.misfit.mean() - 2);
         set(Feature.NEIGHBOURS_MISFIT, neighbourhood.misfit - 2);
     }
 

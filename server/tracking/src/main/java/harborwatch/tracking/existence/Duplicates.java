@@ -134,7 +134,7 @@ final class Duplicates {
         if (dormant != null && dormant.isGhost()) {
             edges.sendToMerge(track, dormant);
         } else if (dormant != null) {
-            dormant.wasGivenUp = dormant.wasAloneInOutage = false;
+            dormant.wasGivenUp = dormant.doubts.wasAloneInOutage = false;
             changes.mergeInto(track, dormant, true);
         }
         return dormant != null;
@@ -237,7 +237,7 @@ final class Duplicates {
                 continue;
             }
             if (liesInTheWayOf(track, other)) {
-                track.mayLieInConvoy = false;
+                track.doubts.mayLieInConvoy = false;
                 tracks.filters.suggest(track, other.eastMps, other.northMps);
                 tracks.index.follow(track);
             }
@@ -251,7 +251,7 @@ final class Duplicates {
             boolean doubled = shares && (junior || other.isGhost());
             waiting |= doubled;
             // The junior's owner should act, but it may not be getting our ghosts.
-            if ((doubled && (junior || track.reviewsDoubled >= PATIENCE_REVIEWS))
+            if ((doubled && (junior || track.doubts.reviewsDoubled >= PATIENCE_REVIEWS))
                     || (overdue && hasTakenOver(other, track, around))) {
                 if (!leavesItToTheFix(track, other)) {
                     merge(track, other);
@@ -265,11 +265,11 @@ final class Duplicates {
             }
             if (verdict == Verdict.UNRESOLVED) {
                 inQuestion = true;
-                (junior ? track : other).doubtedAwakeMs = clock.awakeMs();
+                (junior ? track : other).doubts.doubtedAwakeMs = clock.awakeMs();
                 tracks.timers.wake(other);
             }
         }
-        track.reviewsDoubled = waiting ? track.reviewsDoubled + 1 : 0;
+        track.doubts.reviewsDoubled = waiting ? track.doubts.reviewsDoubled + 1 : 0;
         inQuestion |= parts.review(track, around);
         return inQuestion;
     }
@@ -336,7 +336,7 @@ final class Duplicates {
             if (other != null && other.isLive() && !other.hasIdentity()) {
                 pair.of(beacon, other);
                 if (pair.isClose() || mayLagBehind(other)) {
-                    other.doubtedAwakeMs = clock.awakeMs();
+                    other.doubts.doubtedAwakeMs = clock.awakeMs();
                     tracks.timers.wake(other);
                 }
             }
@@ -408,7 +408,7 @@ final class Duplicates {
     /** Ships do not run each other down, so a track that does not move may be taking a convoy's ships in turn. */
     private boolean liesInTheWayOf(Track track, Track other) {
         double speedMps = other.speedMps();
-        if (!track.mayLieInConvoy
+        if (!track.doubts.mayLieInConvoy
                 || track.speedSquared() > 4
                 || track.hasIdentity()
                 || speedMps < 3
@@ -428,10 +428,11 @@ final class Duplicates {
     /** How far from a track its double can lie. */
     double reachM(Track track) {
         // A ship's own review finds its parts, but cannot hide another shard's.
-        boolean mayBePart = (track.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
+        boolean mayBePart =
+                (track.custody.neighbours.length > 0 || !track.isAtEase) && track.crowding < Hull.MOST_CROWDING;
         double hullM = Hull.isKnownLong(track)
                 ? Hull.reachM(track)
-                : mayBePart && track.mooring == null && clock.awakeMs() >= track.crowdedUntilAwakeMs
+                : mayBePart && track.mooring == null && clock.awakeMs() >= track.doubts.crowdedUntilAwakeMs
                         ? Hull.HALF_LONGEST_M
                         : 0;
         return Math.max(sightings.reachM(track), hullM);
@@ -491,7 +492,7 @@ final class Duplicates {
                         || Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM))) {
             return false;
         }
-        ship.doubtedAwakeMs = clock.awakeMs();
+        ship.doubts.doubtedAwakeMs = clock.awakeMs();
         tracks.timers.alert(ship);
         return true;
     }

@@ -77,12 +77,12 @@ public final class LateReports {
     }
 
     public static boolean awaitsRefilter(Track track) {
-        return track.trailGain >= Trails.GAIN_IN_LULL;
+        return track.backlog.trailGain >= Trails.GAIN_IN_LULL;
     }
 
     /** True while a backlog may still bring more of a track's past. */
     public static boolean awaitsBacklog(Track track, long awakeMs) {
-        return awakeMs < track.lateAwakeMs + BACKLOG_WAIT_MS;
+        return awakeMs < track.backlog.lateAwakeMs + BACKLOG_WAIT_MS;
     }
 
     /** Takes a report that is behind its track into the trail. */
@@ -109,11 +109,11 @@ public final class LateReports {
 
     /** Call it at each review of a track. A stray late report now and then is not worth a revision. */
     public void review(Track track) {
-        if (track.trailGain > 0 && clock.awakeMs() > track.lateAwakeMs + LULL_MS) {
+        if (track.backlog.trailGain > 0 && clock.awakeMs() > track.backlog.lateAwakeMs + LULL_MS) {
             if (awaitsRefilter(track)) {
                 due.add(track);
             } else {
-                track.trailGain = 0;
+                track.backlog.trailGain = 0;
             }
         }
     }
@@ -122,8 +122,8 @@ public final class LateReports {
     public void refilter(Allowance allowance) {
         for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
             Track track = due.get(i);
-            if (tracks.holds(track) && !track.isGhost() && track.trailGain > 0) {
-                track.trailGain = 0;
+            if (tracks.holds(track) && !track.isGhost() && track.backlog.trailGain > 0) {
+                track.backlog.trailGain = 0;
                 refilter(track);
             }
         }
@@ -131,16 +131,16 @@ public final class LateReports {
     }
 
     private void note(Track track, double evidence, double gain) {
-        track.lateAwakeMs = clock.awakeMs();
-        track.trailGain += (float) gain;
+        track.backlog.lateAwakeMs = clock.awakeMs();
+        track.backlog.trailGain += (float) gain;
         if (awaitsRefilter(track)) {
             tracks.timers.wake(track);
         }
-        if (track.trailGain >= GAIN_AT_ONCE) {
+        if (track.backlog.trailGain >= GAIN_AT_ONCE) {
             due.add(track);
         }
         if (!track.wasEverLive) {
-            track.lateEvidence += (float) Score.bounded(evidence);
+            track.backlog.lateEvidence += (float) Score.bounded(evidence);
             tracks.index.followTrail(track);
         }
     }
@@ -154,12 +154,12 @@ public final class LateReports {
             correctPresent(track, smoother.state(trail.size()));
             tracks.index.followTrail(track);
         }
-        boolean proven = track.lateEvidence >= Score.TO_SHOW;
+        boolean proven = track.backlog.lateEvidence >= Score.TO_SHOW;
         Track whole = proven && !track.wasEverLive && trail != null ? continuations.find(track, trail) : null;
         if (whole != null) {
             changes.merge(track, whole);
             Track survivor = tracks.holds(track) ? track : whole;
-            survivor.lateEvidence = track.lateEvidence;
+            survivor.backlog.lateEvidence = track.backlog.lateEvidence;
             note(survivor, 0, GAIN_AT_ONCE);
         } else if (!track.isSuppressed()
                 && (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven))) {

@@ -111,7 +111,7 @@ final class Neighbourhood {
         evidence += share * (track.evidence - evidence);
         plots += share * (Pace.recentPlots(track, clock.awakeMs()) - plots);
         errM += share * (track.errM - errM);
-        misfit += share * (track.misfit - misfit);
+        misfit += share * (track.misfit.mean() - misfit);
     }
 
     private static boolean mayShareAnObject(Track track, Track other) {

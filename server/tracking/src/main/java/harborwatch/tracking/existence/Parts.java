@@ -100,7 +100,7 @@ final class Parts {
         } else if (clock.awakeMs() - part.strayedAwakeMs > STRAY_MS) {
             track.part = null;
             if (Hull.isStatedLong(whole)) {
-                track.doubtedAwakeMs = clock.awakeMs() + DOUBTED_MS;
+                track.doubts.doubtedAwakeMs = clock.awakeMs() + DOUBTED_MS;
             }
         }
         return track.part != null;
@@ -264,7 +264,7 @@ final class Parts {
 
     /** Beside a named ship, whose track gets plots only now and then, the evidence comes and goes. */
     private void doubt(Track track, Track peer) {
-        track.doubtedAwakeMs = clock.awakeMs() + (peer.hasIdentity() ? DOUBTED_MS : 0);
+        track.doubts.doubtedAwakeMs = clock.awakeMs() + (peer.hasIdentity() ? DOUBTED_MS : 0);
     }
 
     private Match test(Track track, Track peer) {

@@ -66,39 +66,39 @@ public final class Suspicion {
 
     /** Weighs a live track. */
     boolean hides(Track track, IntArrayList around) {
-        track.odds = (float) Math.min(odds(track, around), MOST_ODDS);
+        track.doubts.odds = (float) Math.min(odds(track, around), MOST_ODDS);
         // It falls as if a second without a search had had these odds too. It rises only on what was seen.
         boolean skipped = clock.awakeMs() - track.searchedAwakeMs > 3 * Tuning.REVIEW_MS / 2;
-        double gain = skipped && track.odds < track.suspicion ? GAIN * (2 - GAIN) : GAIN;
-        track.suspicion += (float) (gain * (track.odds - track.suspicion));
+        double gain = skipped && track.doubts.odds < track.doubts.suspicion ? GAIN * (2 - GAIN) : GAIN;
+        track.doubts.suspicion += (float) (gain * (track.doubts.odds - track.doubts.suspicion));
         noteDoubt(track);
-        if (track.suspicion <= TO_HIDE) {
+        if (track.doubts.suspicion <= TO_HIDE) {
             return false;
         }
-        track.hiddenAwakeMs = clock.awakeMs();
+        track.doubts.hiddenAwakeMs = clock.awakeMs();
         return true;
     }
 
     boolean admits(Track track) {
-        if (clock.awakeMs() < track.hiddenAwakeMs + SHORTEST_HIDE_MS) {
+        if (clock.awakeMs() < track.doubts.hiddenAwakeMs + SHORTEST_HIDE_MS) {
             return false;
         }
         double odds = odds(track, neighbourhood.find(track, reachM(track)));
-        track.suspicion = (float) (GAIN * odds);
+        track.doubts.suspicion = (float) (GAIN * odds);
         noteDoubt(track);
         // It may start unconfirmed, but not on the brink of being hidden again.
-        track.suspicion = (float) Math.min(track.suspicion, TO_DOUBT);
+        track.doubts.suspicion = (float) Math.min(track.doubts.suspicion, TO_DOUBT);
         return odds < (track.wasEverLive ? TO_SHOW_AGAIN : TO_SHOW);
     }
 
     /** True while a live track is not surely a distinct object. */
     boolean doubts(Track track) {
-        return clock.awakeMs() < track.doubtedAwakeMs + SHORTEST_HIDE_MS
+        return clock.awakeMs() < track.doubts.doubtedAwakeMs + SHORTEST_HIDE_MS
                 || Foresight.doubts(track)
                 || ((clock.wasLatelyOverloaded() || (track.isFlying() && !track.hasIdentity()))
                         && livesOnLeftovers(track))
                 || (clock.wasLatelyOverloaded() && mayBeSpare(track))
-                || (track.isUnconfirmed && track.suspicion > TO_CLEAR);
+                || (track.isUnconfirmed && track.doubts.suspicion > TO_CLEAR);
     }
 
     /**
@@ -123,8 +123,8 @@ public final class Suspicion {
     }
 
     private void noteDoubt(Track track) {
-        if (track.suspicion > TO_DOUBT && !track.isUnconfirmed) {
-            track.doubtedAwakeMs = clock.awakeMs();
+        if (track.doubts.suspicion > TO_DOUBT && !track.isUnconfirmed) {
+            track.doubts.doubtedAwakeMs = clock.awakeMs();
         }
     }
 
@@ -147,7 +147,7 @@ public final class Suspicion {
         }
         double vagueM = vagueM(track);
         Track rival = neighbourhood.survey(track, around, rivalsReachM(track, vagueM));
-        track.nearestM = (float) Math.min(neighbourhood.gapM, track.nearestM + PARTING_M);
+        track.doubts.nearestM = (float) Math.min(neighbourhood.gapM, track.doubts.nearestM + PARTING_M);
         if (rival == null) {
             return 0;
         }

@@ -92,7 +92,7 @@ public final class Tracing {
             var rivals = new Rivals(tracks, clock.nowMs());
             for (Track track : ended) {
                 Removal removal = Objects.requireNonNull(track.removal);
-                track.wasAloneInOutage = removal.survivorId == 0 && !rivals.mayMeet(track);
+                track.doubts.wasAloneInOutage = removal.survivorId == 0 && !rivals.mayMeet(track);
                 removal.roll = new Roll();
             }
         }
@@ -109,7 +109,7 @@ public final class Tracing {
         if (!casualties.isEmpty()) {
             var rivals = new Rivals(tracks, clock.nowMs());
             for (Track track : casualties) {
-                track.wasAloneInOutage =
+                track.doubts.wasAloneInOutage =
                         !track.hasCompany && track.downtimeMs < STRANGERS_COME_MS && !rivals.reach(track);
             }
         }
@@ -217,7 +217,7 @@ public final class Tracing {
 
     /** A downtime leaves no scans that saw two ships together. For a while, their having been live stands in for those. */
     long distinctUntilMs(Track track) {
-        return track.isPublishedLive() && wasDown(track) ? clock.nowMs() + DISTINCT_MS : track.distinctUntilMs;
+        return track.isPublishedLive() && wasDown(track) ? clock.nowMs() + DISTINCT_MS : track.doubts.distinctUntilMs;
     }
 
     /** The two are then one object, and no doubt to each other. */

@@ -431,7 +431,8 @@ public final class Rivalry {
     /** Plots that come by a slow link are as late as this. */
     private boolean isScanned(Track track, long nowMs) {
         return track.isSeenAt(nowMs)
-                || (track.isSeenAt(nowMs - AWAITED_MS) && tracks.clock.awakeMs() - AWAITED_MS / 2 < track.lateAwakeMs);
+                || (track.isSeenAt(nowMs - AWAITED_MS)
+                        && tracks.clock.awakeMs() - AWAITED_MS / 2 < track.backlog.lateAwakeMs);
     }
 
     /** Where scans do not tell which of two tracks is on the object, the transponder's last word does. */

@@ -2,7 +2,6 @@ package harborwatch.tracking.identity;
 
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.evidence.Misfit;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
@@ -67,7 +66,7 @@ public final class WildFixes {
             int hitsToShow = Identities.hasSharpFixes(track) ? HITS_TO_SHOW_NAMESAKE_SHIP : HITS_TO_SHOW_NAMESAKE;
             return track.lastFixWasFarOff || (track.repeats == 0 && track.hits < hitsToShow);
         }
-        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && Misfit.isNotable(track));
+        boolean disagree = track.lastFixWasFarOff || (track.hits == 2 && track.misfit.isNotable());
         return disagree
                 && (Identities.hadAFixLast(track) || !tracks.detections.hasAny(track))
                 && shouldHaveBeenSeen(track);

@@ -92,7 +92,7 @@ public final class Antennas {
             if (wasAnothers) {
                 // Nothing is then known of which tracks scans saw it with, nor of which they saw without it.
                 tracks.detections.clear(ship);
-                ship.watchedSinceMs = (int) fix.timeMs;
+                ship.doubts.watchedSinceMs = (int) fix.timeMs;
                 ship.transponder.gaveUpEchoMs = fix.timeMs;
             }
         }

@@ -77,7 +77,7 @@ public final class Dormancy {
         return mayCarryOn(track, dormant)
                 && ((missM(track, dormant) < reachM
                                 && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
-                        || (dormant.wasAloneInOutage && mayHaveTurned(track, dormant)));
+                        || (dormant.doubts.wasAloneInOutage && mayHaveTurned(track, dormant)));
     }
 
     private static boolean mayCarryOn(Track track, Track dormant) {

@@ -112,7 +112,7 @@ public final class Encounters {
     }
 
     public boolean isDue(Track track) {
-        if (!track.hasIdentity() || tracks.clock.awakeMs() < track.looksAboutAwakeMs) {
+        if (!track.hasIdentity() || tracks.clock.awakeMs() < track.doubts.looksAboutAwakeMs) {
             return false;
         }
         return !track.acquaintances.isEmpty()
@@ -124,7 +124,7 @@ public final class Encounters {
 
     /** Renews what one of our tracks remembers. Returns true if it has a new proof, which its row must have at once. */
     public boolean review(Track named) {
-        named.looksAboutAwakeMs = tracks.clock.awakeMs() + (flies(named) ? FLIGHT_LOOKS_MS : SHIP_LOOKS_MS);
+        named.doubts.looksAboutAwakeMs = tracks.clock.awakeMs() + (flies(named) ? FLIGHT_LOOKS_MS : SHIP_LOOKS_MS);
         var neighbours = new ArrayList<Neighbour>();
         IntArrayList around = room.around(named.positionAt(tracks.clock.nowMs(), place), tracks.clock.nowMs(), REACH_M);
         for (int i = 0; i < around.size(); i++) {

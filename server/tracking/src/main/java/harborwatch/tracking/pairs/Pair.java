@@ -115,7 +115,8 @@ public final class Pair {
     }
 
     private static boolean wereTwoBeforeAnOutage(Track track, Track other) {
-        return Math.max(track.timeMs, other.timeMs) < Math.min(track.distinctUntilMs, other.distinctUntilMs)
+        return Math.max(track.timeMs, other.timeMs)
+                        < Math.min(track.doubts.distinctUntilMs, other.doubts.distinctUntilMs)
                 && !(track.hasIdentity() && track.identity == other.identity)
                 && Course.of(track).distanceTo(other) > TOUCHING_M;
     }

@@ -74,13 +74,13 @@ public final class Room {
             return true;
         }
         if (!wasCrowded(ship) && !isClearAround(ship, RADIUS_M, MOST_NEAR)) {
-            ship.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
+            ship.doubts.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
         }
         return !wasCrowded(ship);
     }
 
     public boolean wasCrowded(Track ship) {
-        return clock.awakeMs() < ship.crowdedUntilAwakeMs;
+        return clock.awakeMs() < ship.doubts.crowdedUntilAwakeMs;
     }
 
     /** Takes what a search for some other purpose has found. */
@@ -88,7 +88,7 @@ public final class Room {
         if (around.size() > MOST_NEAR + 1
                 && !wasCrowded(ship)
                 && count(ship, around, RADIUS_M, MOST_NEAR) > MOST_NEAR) {
-            ship.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
+            ship.doubts.crowdedUntilAwakeMs = clock.awakeMs() + CROWD_LASTS_MS;
         }
     }
 

@@ -64,17 +64,17 @@ public final class Steadiness {
     }
 
     private static void vouch(Track track, long untilAwakeMs) {
-        track.vouchedUntilAwakeMs = Math.max(track.vouchedUntilAwakeMs, untilAwakeMs);
+        track.doubts.vouchedUntilAwakeMs = Math.max(track.doubts.vouchedUntilAwakeMs, untilAwakeMs);
     }
 
     /** True if the track must be on the screen. */
     public static boolean holds(Track track, Tracks tracks, long awakeMs) {
-        if (awakeMs >= track.vouchedUntilAwakeMs) {
+        if (awakeMs >= track.doubts.vouchedUntilAwakeMs) {
             return false;
         }
         // One fix of an object that is shown elsewhere agrees with nothing, even once that one's ghost has lapsed.
         if ((track.transponder.intervalS == 0 || track.lastFixWasFarOff) && isShownElsewhere(track, tracks)) {
-            track.vouchedUntilAwakeMs = 0;
+            track.doubts.vouchedUntilAwakeMs = 0;
             return false;
         }
         return !track.isWithheld() && (!hasGone(track, tracks) || Identities.restsOnTime(track, tracks.clock.nowMs()));

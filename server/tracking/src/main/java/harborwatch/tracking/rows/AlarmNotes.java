@@ -32,6 +32,8 @@ final class AlarmNotes implements StatePiece {
         int flags = isKept ? in.getByte() : 0;
         track.distressMs = isKept ? in.getVarint() : 0;
         track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
-        track.companyMs = track.timeMs;
+        if (track.isInDistress()) {
+            track.companion().togetherMs = track.timeMs;
+        }
     }
 }

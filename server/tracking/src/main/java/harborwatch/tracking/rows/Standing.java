@@ -5,13 +5,13 @@ import harborwatch.model.ByteWriter;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Conditions;
+import harborwatch.tracking.track.Doubts;
 import harborwatch.tracking.track.Fields;
 import harborwatch.tracking.track.Leap;
 import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.Passage;
 import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
-import harborwatch.tracking.track.Vitals;
 
 /**
  * What the rules that show, doubt and merge tracks have gathered of one. A tracker state can be seconds older than its row, but only
@@ -52,13 +52,13 @@ final class Standing implements StatePiece {
             keepContests(track);
             keepDoubts(track);
         } else {
-            track.watchedSinceMs = (int) clock.nowMs();
+            track.doubts.watchedSinceMs = (int) clock.nowMs();
         }
     }
 
     private void keepSilence(Track track, long awakeMs) {
         track.heardAwakeMs = fields.whole(track.heardAwakeMs, awakeMs);
-        track.vouchedUntilAwakeMs = fields.awake(track.vouchedUntilAwakeMs, 0, 0);
+        track.doubts.vouchedUntilAwakeMs = fields.awake(track.doubts.vouchedUntilAwakeMs, 0, 0);
     }
 
     private void keepContests(Track track) {
@@ -67,33 +67,35 @@ final class Standing implements StatePiece {
         track.plots = fields.real(track.plots, 0);
         track.plotAwakeMs = fields.awake(track.plotAwakeMs, Pace.KEPT_MS, clock.awakeMs() - Pace.KEPT_MS);
         track.contests = fields.whole(track.contests);
-        track.evidence = fields.real(track.evidence, Vitals.USUAL_EVIDENCE);
-        track.lastingEvidence = fields.real(track.lastingEvidence, Vitals.USUAL_EVIDENCE);
+        track.evidence = fields.real(track.evidence, Track.USUAL_EVIDENCE);
+        track.lastingEvidence = fields.real(track.lastingEvidence, Track.USUAL_EVIDENCE);
         track.certainty = fields.real(track.certainty, 1);
         track.crowding = fields.real(track.crowding, 0);
         track.anchorage = fields.real(track.anchorage, 0);
-        track.misfit = fields.real(track.misfit, Track.USUAL_MISFIT);
+        track.misfit.keep(fields);
         track.isAtEase = fields.flag(track.isAtEase);
         track.isLean = fields.flag(track.isLean);
         track.sensorRun = fields.whole(track.sensorRun);
         track.repeats = fields.whole(track.repeats);
-        track.countedAwakeMs = fields.awake(track.countedAwakeMs, Pace.KEPT_MS, clock.awakeMs() - Pace.KEPT_MS);
+        track.doubts.countedAwakeMs =
+                fields.awake(track.doubts.countedAwakeMs, Pace.KEPT_MS, clock.awakeMs() - Pace.KEPT_MS);
         track.isBehind = fields.flag(track.isBehind);
-        track.lateEvidence = fields.real(track.lateEvidence, 0);
+        track.backlog.lateEvidence = fields.real(track.backlog.lateEvidence, 0);
     }
 
     private void keepDoubts(Track track) {
-        track.suspicion = fields.real(track.suspicion, 0);
-        track.nearestM = fields.real(track.nearestM, Track.ALONE_M);
-        track.doubtedAwakeMs = fields.awake(track.doubtedAwakeMs, DOUBT_MS, Long.MIN_VALUE);
-        track.hiddenAwakeMs = fields.awake(track.hiddenAwakeMs, DOUBT_MS, Long.MIN_VALUE);
-        track.crowdedUntilAwakeMs = fields.awake(track.crowdedUntilAwakeMs, 0, 0);
-        track.mayLieInConvoy = !fields.flag(!track.mayLieInConvoy);
+        track.doubts.suspicion = fields.real(track.doubts.suspicion, 0);
+        track.doubts.nearestM = fields.real(track.doubts.nearestM, Doubts.ALONE_M);
+        track.doubts.doubtedAwakeMs = fields.awake(track.doubts.doubtedAwakeMs, DOUBT_MS, Long.MIN_VALUE);
+        track.doubts.hiddenAwakeMs = fields.awake(track.doubts.hiddenAwakeMs, DOUBT_MS, Long.MIN_VALUE);
+        track.doubts.crowdedUntilAwakeMs = fields.awake(track.doubts.crowdedUntilAwakeMs, 0, 0);
+        track.doubts.mayLieInConvoy = !fields.flag(!track.doubts.mayLieInConvoy);
         track.lastFixWasFarOff = fields.flag(track.lastFixWasFarOff);
         track.hadOnlyStaleFixes = fields.flag(track.hadOnlyStaleFixes);
         track.mayHaveDrifted = fields.flag(track.mayHaveDrifted);
         track.isIdInDoubt = fields.flag(track.isIdInDoubt);
-        track.distinctUntilMs = fields.whole(track.distinctUntilMs > track.timeMs ? track.distinctUntilMs : 0, 0);
+        track.doubts.distinctUntilMs =
+                fields.whole(track.doubts.distinctUntilMs > track.timeMs ? track.doubts.distinctUntilMs : 0, 0);
         if (fields.flag(Conditions.statesAny(track.condition))) {
             track.conditionTimeMs = fields.whole(track.conditionTimeMs, track.timeMs);
         }
@@ -103,7 +105,7 @@ final class Standing implements StatePiece {
         }
         track.leap = Leap.keep(track, fields);
         track.passage = Passage.keep(track, fields);
-        track.wasAloneInOutage = fields.flag(track.wasAloneInOutage);
-        track.cameFrom = (int) fields.whole(track.cameFrom, Track.NONE);
+        track.doubts.wasAloneInOutage = fields.flag(track.doubts.wasAloneInOutage);
+        track.custody.cameFrom = (int) fields.whole(track.custody.cameFrom, Track.NONE);
     }
 }

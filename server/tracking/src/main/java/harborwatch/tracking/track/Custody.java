@@ -1,7 +1,7 @@
 package harborwatch.tracking.track;
 
-/** The part of a {@link Track} by which it is shown and handed to other shards. */
-public abstract sealed class Custody extends Doubts permits Track {
+/** How a {@link Track} stands to the other shards. Only the {@code edges} package changes this. */
+public final class Custody {
     public static final int[] NOBODY = {};
 
     /** The trackers in whose cells its reports could fall, and when they were found. */
@@ -28,9 +28,5 @@ public abstract sealed class Custody extends Doubts permits Track {
     public long stayAwakeMs;
 
     /** The stopped shard from whose water it may have come, if any; see {@code StoppedShards}. */
-    public int cameFrom = NONE;
-
-    Custody(int slot) {
-        super(slot);
-    }
+    public int cameFrom = Track.NONE;
 }

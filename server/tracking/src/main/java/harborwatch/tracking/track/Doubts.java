@@ -1,16 +1,14 @@
 package harborwatch.tracking.track;
 
-import java.util.List;
-
-/** The part of a {@link Track} by which reviews show, doubt and merge it. */
-public abstract sealed class Doubts extends Fitting permits Custody {
+/** What reviews have gathered for and against showing a {@link Track}. The common plot touches none of it. */
+public final class Doubts {
     public static final float ALONE_M = 1_000;
 
     /** It is waiting to be weighed for showing. */
     public boolean isReady;
 
     /** The period in which the {@code Census} last counted it. */
-    public int countedPeriod = NONE;
+    public int countedPeriod = Track.NONE;
 
     /** For how many reviews in a row a neighbour has shown a junior double of it. */
     public int reviewsDoubled;
@@ -44,18 +42,9 @@ public abstract sealed class Doubts extends Fitting permits Custody {
     /** It was suppressed or in distress in an outage, and no other ship could take its place; see {@code Dormancy} and {@code Casualties}. */
     public boolean wasAloneInOutage;
 
-    /** Its row says that it is dormant; see {@code Dormancy}. */
-    public boolean wasGivenUp;
-
     /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
     public long crowdedUntilAwakeMs;
 
-    /** The neighbours that it has been seen apart from, and when it next looks for such; see {@code Encounters}. */
-    public List<Acquaintance> acquaintances = List.of();
-
+    /** When it next looks for neighbours that it can be seen apart from; see {@code Encounters}. */
     public long looksAboutAwakeMs;
-
-    Doubts(int slot) {
-        super(slot);
-    }
 }

@@ -20,7 +20,7 @@ public final class TrailPace {
     public static final class TrackerState implements StatePiece {
         @Override
         public void write(Track track, ByteWriter out) {
-            long ageMs = track.timeMs - track.trailPace.pointMs;
+            long ageMs = track.timeMs - track.publication.trailPace.pointMs;
             if (ageMs > 0 && ageMs < TrailSpacing.SHORTEST_GAP_MS) {
                 out.putVarint(ageMs);
             }
@@ -28,8 +28,8 @@ public final class TrailPace {
 
         @Override
         public void read(Track track, ByteReader in) {
-            track.trailPace.pointMs = track.timeMs - (in.remaining() > 0 ? in.getVarint() : 0);
-            track.trailPace.latE6 = TrailSpacing.NOWHERE_E6;
+            track.publication.trailPace.pointMs = track.timeMs - (in.remaining() > 0 ? in.getVarint() : 0);
+            track.publication.trailPace.latE6 = TrailSpacing.NOWHERE_E6;
         }
     }
 
@@ -42,7 +42,7 @@ public final class TrailPace {
     public int follow(Track track, boolean isMeasured) {
         int gapMs = Math.clamp(track.timeMs - pointMs, 0, TrailSpacing.LONGEST_GAP_MS);
         if (isMeasured && TrailSpacing.isDue(gapMs, track.latE7 / 10 - latE6, track.lonE7 / 10 - lonE6)) {
-            resumedMs = pointMs < track.handedOverMs ? track.timeMs : resumedMs;
+            resumedMs = pointMs < track.publication.handedOverMs ? track.timeMs : resumedMs;
             pointMs = track.timeMs;
             latE6 = Math.floorDiv(track.latE7 + 5, 10);
             lonE6 = Math.floorDiv(track.lonE7 + 5, 10);

@@ -1,0 +1,13 @@
+package harborwatch.tracking.track;
+
+/** What late reports have added to a {@link Track}. It is kept by {@code LateReports}. */
+public final class Backlog {
+    /** When one last came. */
+    public long lateAwakeMs = Long.MIN_VALUE;
+
+    /** How much they have added to its trail since that was refiltered. */
+    public float trailGain;
+
+    /** What they say for its object having been there, as log odds. */
+    public float lateEvidence;
+}
