@@ -45,7 +45,7 @@ final class CsvColumns {
         ALTITUDE(
                 METRES,
                 "altitude alt baroaltitude geoaltitude altbaro altgeom pressurealtitude barometricaltitude geometricaltitude"),
-        STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat status"),
+        STATUS(NONE, "navigationalstatus navigationstatus navstatus navstat"),
         SHIP_TYPE(NONE, "vesseltype shiptype"),
         LENGTH(METRES, "length loa"),
         BEAM(METRES, "width beam breadth"),
@@ -97,7 +97,10 @@ final class CsvColumns {
             Column.ICAO, "icao|modes|hex|(aircraft|transponder|adsb|24bit)addr(ess)?",
             Column.SQUAWK, "squawk|sqw?k|ssr|mode3?a|(transponder|xpdr|beacon)code",
             Column.EMERGENCY, "emergency(status|state|type)?",
-            Column.STATUS, "(status|nav(igation|igational)?(status|state?))(text|name|description)?");
+            Column.STATUS, "nav(igation|igational)?(status|state?)(text|name|description)?");
+
+    /** A radar's target and a GPS have a status too, whose 14 is no distress. */
+    private static final String SHIPS_STATUS = "(ais|vessel|ships?|properties|reported)*status(text|name|description)?" + CODE;
 
     private static final Pattern LIKE_AN_IDENTITY =
             Pattern.compile("(?i)(mmsi:|icao:).+|[2-79]\\d{8}(\\.0)?|(0x|~)?(?=.*[a-f])(?=.*\\d)\\p{XDigit}{6}");
@@ -137,6 +140,9 @@ final class CsvColumns {
                 factorOf[column.ordinal()] = 1;
             }
         });
+        if (!has(Column.STATUS)) {
+            fieldOf[Column.STATUS.ordinal()] = freeField(SHIPS_STATUS);
+        }
         // In a table of ships, that would be a track's number.
         if (isOfAircraft() && !has(Column.COURSE)) {
             fieldOf[Column.COURSE.ordinal()] = freeField("(ground)?track(angle)?(deg|degrees)?(true)?");
@@ -303,7 +309,7 @@ final class CsvColumns {
             if (has(column) && Double.isNaN(factor(column))) {
                 unread.add(heading(column));
             } else if (!has(column) && MISSED.contains(column)) {
-                var like = Pattern.compile(column.names.replace(' ', '|'));
+                var like = Pattern.compile(column == Column.STATUS ? "status|navstat" : column.names.replace(' ', '|'));
                 unread().stream()
                         .filter(heading -> like.matcher(plain(heading)).find())
                         .forEach(unread::add);

@@ -49,6 +49,21 @@ final class CsvHeadingsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"Target status", "GPS status", "Position status", "Transponder status code", "source_status"})
+    void theStatusOfSomethingElseIsNoDistressAndIsNamed(String heading) {
+        Heard heard = table(heading, "14");
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE);
+        assertThat(heard.assumptions).singleElement().asString().contains(heading);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GPS status,Nav. status code", "Status,Navigation state", "Status,AIS nav status", "GPS status,Ship status"})
+    void anotherStatusHidesNoDistress(String other, String status) {
+        assertThat(table(other + "," + status, "1,14").emergencies()).containsExactly(Emergency.SART);
+    }
+
+    @ParameterizedTest
     @CsvSource({"Vessel ID, 240000001", "Kennung, 3C00A1", "addr, 0x4b1a01"})
     void identitiesUnderAnUnknownHeadingAreNotDropped(String heading, String cell) {
         assertThatThrownBy(() -> Heard.in("time,lat,lon," + heading + "\n" + NOON + ",54,7," + cell + "\n"))
