@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.observations.ObservationPage;
+import harborwatch.history.observations.ObservationQuery;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationFormat;
@@ -37,8 +38,7 @@ final class LatePositionsTest {
     private final List<Integer> storedLatitudes = new CopyOnWriteArrayList<>();
     private final LatePositionEndpoint endpoint = new LatePositionEndpoint(
             this::store,
-            query -> CompletableFuture.completedFuture(
-                    new ObservationPage(savedInTime, query.through(), 0, Gaps.NONE, 0)),
+            this::read,
             () -> CELLS,
             new LastKnown(node, InstantSource.system()),
             commands -> {
@@ -47,6 +47,8 @@ final class LatePositionsTest {
             },
             _ -> false,
             InstantSource.system());
+
+    private volatile boolean isHistoryDown;
 
     @Test
     void aCancellationIsHeardAtAnyAgeAsItsCallIs() throws IOException {
@@ -107,6 +109,29 @@ final class LatePositionsTest {
         }
 
         assertThat(storedLatitudes).containsExactly(2 * DEGREE);
+    }
+
+    @Test
+    void aResentReportWaitsUntilHistoryCanBeReadButItsDistressDoesNot() throws IOException {
+        isHistoryDown = true;
+        String line = "{'sensor':'ais','seq':1,'time':%d,'lat':1,'lon':1,'identity':'mmsi:970000001'}"
+                .formatted(System.currentTimeMillis() - 120_000);
+
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            assertThat(server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, line.replace('\'', '"'))
+                                    .header(ObservationFormat.RESENT_HEADER, "1"))
+                            .body())
+                    .contains("\"saved\":0", "\"again\":[1]");
+        }
+
+        assertThat(storedLatitudes).isEmpty();
+        assertThat(heard).hasSize(1);
+    }
+
+    private CompletableFuture<ObservationPage> read(ObservationQuery query) {
+        return isHistoryDown
+                ? CompletableFuture.failedFuture(new IOException("shard 1 gave no answer in time"))
+                : CompletableFuture.completedFuture(new ObservationPage(savedInTime, query.through(), 0, Gaps.NONE, 0));
     }
 
     private static boolean isDown(long leaf) {

@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import harborwatch.api.http.Access;
@@ -99,6 +100,7 @@ public record LatePositionEndpoint(
             UntrackedReport.setLate(rows, row, nowMs);
         }
         return known.thenCompose(saved -> storeByShard(rows, saved))
+                .exceptionally(_ -> ContiguousSet.closedOpen(0, rows.size()))
                 .thenComposeAsync(left -> {
                     if (!left.isEmpty() && !isPartial) {
                         throw new ApiException(503, "the cluster cannot take all of these now; send them again");

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /** Finds the late positions that an unanswered attempt had already saved as observations. The shards have forgotten their ids by then. */
 record SavedInTime(Function<ObservationQuery, CompletableFuture<ObservationPage>> history) {
-    private static final long PATIENCE_MS = 5_000;
+    /** Within the time that a client waits for its answer. */
+    private static final long PATIENCE_MS = 10_000;
 
     private record Key(String sensor, long seq, long time) {
         static Key of(Observations rows, int row) {
@@ -27,7 +28,7 @@ record SavedInTime(Function<ObservationQuery, CompletableFuture<ObservationPage>
         }
     }
 
-    /** Gives none if history cannot be read now, since a second copy does less harm than a wait for every shard. */
+    /** Fails if history cannot be read now. */
     CompletableFuture<Set<Integer>> among(Observations rows) {
         if (rows.size() == 0) {
             return CompletableFuture.completedFuture(Set.of());
@@ -36,8 +37,7 @@ record SavedInTime(Function<ObservationQuery, CompletableFuture<ObservationPage>
         var copy = new Observations(rows.size());
         copy.addAll(rows);
         return CompletableFuture.supplyAsync(() -> find(copy), Thread::startVirtualThread)
-                .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> Set.of());
+                .orTimeout(PATIENCE_MS, TimeUnit.MILLISECONDS);
     }
 
     private Set<Integer> find(Observations rows) {
