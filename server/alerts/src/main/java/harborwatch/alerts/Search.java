@@ -2,10 +2,13 @@ package harborwatch.alerts;
 
 import com.google.common.collect.HashBasedTable;
 import harborwatch.alerts.Mail.Letter;
+import harborwatch.model.Bbox;
+import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
+import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
@@ -13,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +35,11 @@ final class Search {
     /** Within this time a new worker hears of its neighbours' casualties, and of those that other shards seek. */
     private static final long UNINFORMED_MS = 1_200;
 
-    /** Within this time of a stalled report comes word of the alert that its sender has raised meanwhile. */
+    /** Within this time comes an alert that is sent for, or word of one that the sender of a stalled report has raised meanwhile. */
     private static final long LETTER_MS = 500;
+
+    /** A neighbour's casualty has no double further than this from the edge. */
+    private static final double EDGE_M = 500;
 
     private record Request(List<Sighting> sought, long askedMs) {}
 
@@ -112,12 +119,32 @@ final class Search {
                 || (isByReport && fleet.mayBeANeighboursCasualty(raised.track))) {
             raised.heldUntilMs = raised.alert.raisedMs + HOLD_MS;
         } else if (isByReport && raised.alert.raisedMs == nowMs && fleet.wasTakenOverWithin(UNINFORMED_MS)) {
+            long waitMs = inquire(raised, fleet);
             // The takeover may have held the report up, and that counts.
-            raised.heldUntilMs = Math.max(heldUntilMs, Math.min(nowMs + UNINFORMED_MS, raised.saidMs + HOLD_MS));
+            raised.heldUntilMs = Math.max(heldUntilMs, Math.min(nowMs + waitMs, raised.saidMs + HOLD_MS));
         }
         if (raised.heldUntilMs != heldUntilMs || raised.heldUntilMs <= nowMs) {
             cases.touch(raised);
         }
+    }
+
+    /** For a new worker, which may not have heard of a twin yet. Returns how long word of one may take. */
+    private long inquire(Case raised, Fleet fleet) {
+        Sighting craft = raised.trace.last(fleet);
+        if (raised.calledAs != Identity.NONE) {
+            mail.toAll().forEach(letter -> letter.found.put(raised.calledAs, craft));
+        }
+        if (craft.place() == null || isNearAnEdge(craft.place(), fleet)) {
+            return UNINFORMED_MS;
+        }
+        return raised.calledAs == Identity.NONE ? 0 : LETTER_MS;
+    }
+
+    private static boolean isNearAnEdge(Place place, Fleet fleet) {
+        Bbox near = new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7()).widened(EDGE_M / Degrees.METRES_PER_DEGREE);
+        return IntStream.of(near.southE7(), place.latE7(), near.northE7())
+                .anyMatch(latE7 -> IntStream.of(near.westE7(), place.lonE7(), near.eastE7())
+                        .anyMatch(lonE7 -> fleet.isAnotherShards(new Place(latE7, lonE7, 0))));
     }
 
     private static boolean isOnlyAPlace(Case one) {
