@@ -88,7 +88,8 @@ final class PlaybackSearch {
             long lastMs = Chunk.lastTimeOf(track.points());
             var span = new Period(from, Math.min(to, Math.max(newest, lastMs)));
             List<Period> shown = presence.shownIn(span);
-            Way way = presence.wayIn(box, span, track.points(), stepMs);
+            List<List<Point>> runs = presence.runs(track.points());
+            Way way = presence.wayIn(box, span, shown, track.points(), runs, stepMs);
             // Late reports also give points to a time at which their track was on no screen.
             if (!shown.isEmpty() || !way.legs().isEmpty()) {
                 playback.tracks()
@@ -98,7 +99,7 @@ final class PlaybackSearch {
                 putIfAny(playback.shown(), track, shown);
                 putIfAny(playback.unconfirmed(), track, presence.unconfirmedIn(span));
                 playback.ways().put(track.id(), way);
-                putIfAny(playback.runs(), track, presence.runs(track.points()));
+                putIfAny(playback.runs(), track, runs);
                 putIfAny(playback.distress(), track, presence.emergenciesIn(span, way.present()));
             }
         }

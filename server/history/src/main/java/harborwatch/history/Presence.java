@@ -8,15 +8,17 @@ import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
 import harborwatch.model.Status;
 import harborwatch.model.TrailSpacing;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -196,28 +198,31 @@ final class Presence {
                 .map(Showing::period));
     }
 
-    /** @param path its points in the box, one a step, with the nearest on either side of the span */
-    Way wayIn(Bbox box, Period span, List<Point> path, long stepMs) {
-        List<Period> shown = shownIn(span);
+    /**
+     * @param shown as {@link #shownIn} the span
+     * @param path its points in the box, one a step, with the nearest on either side of the span
+     * @param runs the {@link #runs} of that path
+     */
+    Way wayIn(Bbox box, Period span, List<Period> shown, List<Point> path, List<List<Point>> runs, long stepMs) {
         List<Period> onScreen = timesOf(Phase::isOnScreen);
         long endedAt = timesOf(phase -> phase.status().isFinal()).stream()
                 .mapToLong(Period::from)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
-        List<Period> silences = silences();
-        Set<Long> inside = path.stream().map(Point::time).collect(Collectors.toSet());
-        var legs = new ArrayList<Way.Leg>();
+        Supplier<List<Period>> silences = Suppliers.memoize(this::silences);
+        LongSet inside = pointTimes(path);
+        var legs = new ArrayList<Way.Leg>(path.size());
         var crossings = new ArrayList<Crossing>();
-        for (List<Point> run : runs(path)) {
+        for (List<Point> run : runs) {
             for (int at = 0; at < run.size(); at++) {
                 Point start = run.get(at);
                 Point end = at + 1 < run.size() ? run.get(at + 1) : start;
-                var until = new Period(start.time(), end.equals(start) ? Long.MAX_VALUE : end.time() - 1);
+                var until = new Period(start.time(), at + 1 < run.size() ? end.time() - 1 : Long.MAX_VALUE);
                 long gapMs = end.time() - start.time();
                 // Points that the step has left out may lie between the two.
                 boolean isJoined = gapMs <= Crossing.LONGEST_MS
                         || (gapMs <= Crossing.LONGEST_MS + stepMs
-                                && until.within(silences).isEmpty());
+                                && until.within(silences.get()).isEmpty());
                 // A point in the box that is not inside had an identity that was not asked for.
                 boolean isKnown = (inside.contains(start.time()) || !start.isIn(box))
                         && (inside.contains(end.time()) || !end.isIn(box));
@@ -244,8 +249,13 @@ final class Presence {
             }
         }
         List<Period> doubted = timesOf(phase -> phase.isUnconfirmed() || !phase.isOnScreen());
-        return new Way(
-                legs, crossings, Period.union(legs.stream().flatMap(leg -> leg.during().within(doubted).stream())));
+        return Way.of(legs, crossings, doubted);
+    }
+
+    private static LongSet pointTimes(List<Point> points) {
+        var times = new LongOpenHashSet(points.size());
+        points.forEach(point -> times.add(point.time()));
+        return times;
     }
 
     private List<Period> timesOf(Predicate<Phase> isWanted) {
@@ -290,7 +300,7 @@ final class Presence {
                         stay.outerEnds.getFirst().time(),
                         stay.outerEnds.getLast().time(),
                         Math::max));
-        Set<Long> inside = path.stream().map(Point::time).collect(Collectors.toSet());
+        LongSet inside = pointTimes(path);
         var runs = new ArrayList<List<Point>>();
         long outsideUntil = Long.MIN_VALUE;
         for (Point point : points.values()) {

@@ -12,11 +12,12 @@ import java.util.List;
  * showed it. Neither depends on the area or the span that is asked for.
  *
  * @param legs those that were in the area in the span, in order of time
+ * @param present the time of all legs
  * @param crossings the legs by which it came, went or passed through
  * @param unconfirmed the parts of the legs in which the screens did not vouch for it
  */
-public record Way(List<Leg> legs, List<Crossing> crossings, List<Period> unconfirmed) {
-    public static final Way NONE = new Way(List.of(), List.of(), List.of());
+public record Way(List<Leg> legs, List<Period> present, List<Crossing> crossings, List<Period> unconfirmed) {
+    public static final Way NONE = of(List.of(), List.of(), List.of());
 
     /** The part of the way from one point to the next that lies in the area and the span. A wait ends where it starts. */
     public record Leg(Point start, Point end, Period during) {
@@ -29,8 +30,10 @@ public record Way(List<Leg> legs, List<Crossing> crossings, List<Period> unconfi
         }
     }
 
-    public List<Period> present() {
-        return Period.union(legs.stream().map(Leg::during));
+    /** @param doubted when the screens did not vouch for the track, wherever it was */
+    public static Way of(List<Leg> legs, List<Crossing> crossings, List<Period> doubted) {
+        List<Period> present = Period.union(legs.stream().map(Leg::during));
+        return new Way(legs, present, crossings, Period.union(present.stream().flatMap(part -> part.within(doubted).stream())));
     }
 
     public List<Period> waits() {

@@ -124,7 +124,7 @@ class PassagesTest {
                 List.of(new Chunk(0, 1, last, List.of(), List.of())),
                 Map.of(7L, List.of(span)),
                 Map.of(),
-                Map.of(7L, new Way(legs, List.of(), List.of())),
+                Map.of(7L, Way.of(legs, List.of(), List.of())),
                 Map.of(),
                 Map.of());
         return new Passages(OrderJson.zone("cable", Json.MAPPER.readTree(line)).shape(), -1, underMps).in(past);
