@@ -3,7 +3,7 @@
 - State: open
 - Kind: picture
 - Found by: an independent test of a rolling upgrade
-- Test: none, since the second track is made by a node of 0.13.0
+- Test: `EarlierWorkerTest.itKnowsACasualtyAgainWhoseIdentityIsSentInCapitals`
 
 A new node puts `icao:4CA7B3`, `MMSI:…` or nine bare digits into their one form. A worker of 0.13.0 takes that for another craft, and starts a second track, with a second alert if it signals distress. On three real nodes, all were merged within 30 s of the last node's upgrade, and the first alerts kept their acknowledgements.
 

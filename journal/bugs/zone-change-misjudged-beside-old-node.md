@@ -3,7 +3,7 @@
 - State: open
 - Kind: rules
 - Found by: an independent test of the zones' history
-- Test: none, since it needs a worker of 0.13.0
+- Test: `EarlierWorkerTest.itJudgesAWayByTheZonesOfThatTime`
 
 That release looks for a zone's history in two tables of the shard, which [this one no longer writes](../zone-history.md). So it judges the way between two reports by the zone's present shape alone.
 The change and the takeover must both fall between those reports. On three real nodes, of which one ran 0.13.0 and took two of six shards, 8 of 45 ships were missed or wrongly called.

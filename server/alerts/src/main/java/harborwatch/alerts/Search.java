@@ -141,7 +141,8 @@ final class Search {
     }
 
     private static boolean isNearAnEdge(Place place, Fleet fleet) {
-        Bbox near = new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7()).widened(EDGE_M / Degrees.METRES_PER_DEGREE);
+        Bbox near = new Bbox(place.lonE7(), place.latE7(), place.lonE7(), place.latE7())
+                .widened(EDGE_M / Degrees.METRES_PER_DEGREE);
         return IntStream.of(near.southE7(), place.latE7(), near.northE7())
                 .anyMatch(latE7 -> IntStream.of(near.westE7(), place.lonE7(), near.eastE7())
                         .anyMatch(lonE7 -> fleet.isAnotherShards(new Place(latE7, lonE7, 0))));

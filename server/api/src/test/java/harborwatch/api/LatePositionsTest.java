@@ -118,7 +118,10 @@ final class LatePositionsTest {
                 .formatted(System.currentTimeMillis() - 120_000);
 
         try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
-            assertThat(server.send(server.post("/v1/late-positions?partial=true", TestServer.ADMIN, line.replace('\'', '"'))
+            assertThat(server.send(server.post(
+                                            "/v1/late-positions?partial=true",
+                                            TestServer.ADMIN,
+                                            line.replace('\'', '"'))
                                     .header(ObservationFormat.RESENT_HEADER, "1"))
                             .body())
                     .contains("\"saved\":0", "\"again\":[1]");

@@ -1,5 +1,6 @@
 package harborwatch.history;
 
+import com.google.common.base.Suppliers;
 import harborwatch.history.gaps.Period;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
@@ -10,7 +11,6 @@ import harborwatch.model.Status;
 import harborwatch.model.TrailSpacing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

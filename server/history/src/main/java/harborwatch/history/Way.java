@@ -33,7 +33,11 @@ public record Way(List<Leg> legs, List<Period> present, List<Crossing> crossings
     /** @param doubted when the screens did not vouch for the track, wherever it was */
     public static Way of(List<Leg> legs, List<Crossing> crossings, List<Period> doubted) {
         List<Period> present = Period.union(legs.stream().map(Leg::during));
-        return new Way(legs, present, crossings, Period.union(present.stream().flatMap(part -> part.within(doubted).stream())));
+        return new Way(
+                legs,
+                present,
+                crossings,
+                Period.union(present.stream().flatMap(part -> part.within(doubted).stream())));
     }
 
     public List<Period> waits() {

@@ -80,7 +80,10 @@ final class BeaconTakeoverTest {
         }
         cluster.scheduler.runFor(5_000);
 
-        assertThat(savedMs).hasSize(BEACONS).allSatisfy((sensor, atMs) -> assertThat(publishedMs.get(sensor) - atMs).isLessThan(mostMs));
+        assertThat(savedMs)
+                .hasSize(BEACONS)
+                .allSatisfy((sensor, atMs) ->
+                        assertThat(publishedMs.get(sensor) - atMs).isLessThan(mostMs));
     }
 
     @ParameterizedTest
@@ -89,7 +92,9 @@ final class BeaconTakeoverTest {
         cluster.sensors.stop();
         cluster.hosts.forEach(Host::start);
         cluster.scheduler.runFor(10_000);
-        List<String> ships = IntStream.range(0, BEACONS).mapToObj(number -> "mmsi:" + (970_000_100 + number)).toList();
+        List<String> ships = IntStream.range(0, BEACONS)
+                .mapToObj(number -> "mmsi:" + (970_000_100 + number))
+                .toList();
         ships.forEach(ship -> call(ship, 2));
         cluster.scheduler.runFor(3_000);
         cluster.host(node).kill();
@@ -99,7 +104,10 @@ final class BeaconTakeoverTest {
         }
         cluster.scheduler.runFor(5_000);
 
-        assertThat(ships).allSatisfy(ship -> assertThat(cluster.record.alerts.about(ship)).singleElement().matches(alert -> alert.track() != 0));
+        assertThat(ships)
+                .allSatisfy(ship -> assertThat(cluster.record.alerts.about(ship))
+                        .singleElement()
+                        .matches(alert -> alert.track() != 0));
     }
 
     /** When the first alert with each key was published. */

@@ -100,7 +100,8 @@ final class CsvColumns {
             Column.STATUS, "nav(igation|igational)?(status|state?)(text|name|description)?");
 
     /** A radar's target and a GPS have a status too, whose 14 is no distress. */
-    private static final String SHIPS_STATUS = "(ais|vessel|ships?|properties|reported)*status(text|name|description)?" + CODE;
+    private static final String SHIPS_STATUS =
+            "(ais|vessel|ships?|properties|reported)*status(text|name|description)?" + CODE;
 
     private static final Pattern LIKE_AN_IDENTITY =
             Pattern.compile("(?i)(mmsi:|icao:).+|[2-79]\\d{8}(\\.0)?|(0x|~)?(?=.*[a-f])(?=.*\\d)\\p{XDigit}{6}");

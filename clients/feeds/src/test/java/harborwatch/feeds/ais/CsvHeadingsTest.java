@@ -58,7 +58,12 @@ final class CsvHeadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"GPS status,Nav. status code", "Status,Navigation state", "Status,AIS nav status", "GPS status,Ship status"})
+    @CsvSource({
+        "GPS status,Nav. status code",
+        "Status,Navigation state",
+        "Status,AIS nav status",
+        "GPS status,Ship status"
+    })
     void anotherStatusHidesNoDistress(String other, String status) {
         assertThat(table(other + "," + status, "1,14").emergencies()).containsExactly(Emergency.SART);
     }
