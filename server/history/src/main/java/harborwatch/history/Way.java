@@ -30,7 +30,7 @@ public record Way(List<Leg> legs, List<Period> present, List<Crossing> crossings
         }
     }
 
-    /** @param doubted when the screens did not vouch for the track, wherever it was */
+    /** {@code doubted} is when the screens did not vouch for the track, wherever it was. */
     public static Way of(List<Leg> legs, List<Crossing> crossings, List<Period> doubted) {
         List<Period> present = Period.union(legs.stream().map(Leg::during));
         return new Way(
