@@ -83,7 +83,7 @@ final class BeaconTakeoverTest {
         assertThat(savedMs)
                 .hasSize(BEACONS)
                 .allSatisfy((sensor, atMs) ->
-                        assertThat(publishedMs.get(sensor) - atMs).isLessThan(mostMs));
+                        assertThat(publishedMs.get(sensor)).isLessThan(atMs + mostMs));
     }
 
     @ParameterizedTest
