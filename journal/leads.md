@@ -66,14 +66,13 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 These were seen, and have no test yet.
 
-- A large read of `/v1/history` takes 1.7 times as long as in 0.13.0: 360 to 390 ms against 210 to 230, for 5,139 tracks. `Presence.runs` and `Way.present` each run twice for a track.
+- A large read of `/v1/history` takes 1.3 to 1.4 times as long as in 0.13.0: 210 and 234 ms against 160 and 169, for 5,071 tracks. The rest has not been profiled.
 - Playback up to the present stops a ship at her last trail point, up to 300 m behind for one that reports once a minute.
 - After a shard is wiped, a ship that had been handed to it is twice in playback, and a restore lists all earlier time as a gap.
 - A flood of false distress under many sensors' names can delay the copies of real casualties' records.
-- A report from a feed's outage can be stored twice, if history cannot be read for 5 s or a node runs 0.13.0.
+- A report from a feed's outage can be stored twice if the feed is upgraded while a node still runs 0.13.0.
 - A busy AIS link's first report takes 2.3 s, where it took 1.4. A link that delivers in batches takes 11 s.
-- Around a node's death, a new alert of distress can come 1.5 s after its report, where it took 0.1 s. It waits for word of a twin.
-- A column `Target status` that holds 14 gives a SART.
+- Around a node's death, a new alert of distress still waits 1.2 s for a twin within 500 m of a shard's edge, and a named one 0.5 s elsewhere.
 - `token restore` still lets in a token that was revoked after the backup, unless it is named. Neither the backup nor a new cluster can know.
 - The audit's drill no longer sends a lesser kind of emergency after a graver one. That sounds again, as the manual says, but its judge would call the acknowledgement lost.
 - `real-coast` with 12,000 objects had three long doubles in four runs: two ships and an aircraft. None is traced.

@@ -82,8 +82,8 @@ final class BeaconTakeoverTest {
 
         assertThat(savedMs)
                 .hasSize(BEACONS)
-                .allSatisfy((sensor, atMs) ->
-                        assertThat(publishedMs.get(sensor)).isLessThan(atMs + mostMs));
+                .allSatisfy(
+                        (sensor, atMs) -> assertThat(publishedMs.get(sensor)).isLessThan(atMs + mostMs));
     }
 
     @ParameterizedTest
