@@ -1,5 +1,6 @@
 package harborwatch.picture;
 
+import java.util.function.Function;
 import harborwatch.model.CellMap;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
@@ -55,6 +56,9 @@ final class FakeCluster implements Directory {
 
     /** Shards of which no replica gives a snapshot. */
     final Set<Integer> slowToLoad = new HashSet<>();
+
+    /** How old a snapshot is when it has been sent. */
+    long snapshotTakesMs;
 
     private final List<Node> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
@@ -219,6 +223,11 @@ final class FakeCluster implements Directory {
                     ? CompletableFuture.failedFuture(new IOException("not hosted"))
                     : CompletableFuture.completedFuture(
                             world.shards.get(shard).snapshots.get(applied(shard) - 1));
+        }
+
+        @Override
+        public <T> CompletableFuture<T> examine(int shard, Function<ShardSnapshot, T> work) {
+            return snapshot(shard).thenApplyAsync(work, snapshotTakesMs == 0 ? Runnable::run : task -> after(snapshotTakesMs, task));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package harborwatch.picture;
 
+import harborwatch.model.Bbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,10 @@ final class Screen {
         this.query = query;
         connection = new FakeSubscriber(query.binary() ? this::readBinary : this::readJson);
         node.picture.subscribe(query, connection);
+    }
+
+    Bbox box() {
+        return query.box();
     }
 
     /** Versions by track. */

@@ -41,7 +41,7 @@ final class World {
 
     static final int LAT = 390_000_000;
 
-    record Handoff(int from, int to, TrackRows track, ShardCounters causes) {}
+    record Handoff(int from, int to, long number, TrackRows track, ShardCounters causes) {}
 
     static final class Shard {
         final List<LogReader.Entry> log = new ArrayList<>();
@@ -50,6 +50,10 @@ final class World {
         final TrackTable tracks = new TrackTable();
         final List<Handoff> inbox = new ArrayList<>();
         ShardCounters dependencies = ShardCounters.ZERO;
+        /** By sender, the last transfer taken, and by receiver, the last one made. */
+        ShardCounters received = ShardCounters.ZERO;
+
+        ShardCounters sent = ShardCounters.ZERO;
         boolean hasQuorum = true;
 
         long epoch = 1;
@@ -76,6 +80,10 @@ final class World {
     final Map<Long, Integer> owners = new HashMap<>();
     int centreLon = 230_000_000;
     int tracksPerShard = 12;
+    /** How far a track may move at once. */
+    int stepE7 = 90_000;
+
+    boolean movesOnArrival;
     boolean handsOver = true;
     boolean delivers = true;
     boolean isStill;
@@ -114,8 +122,12 @@ final class World {
             wander(number, changes, released, logTime);
         }
         for (Handoff handoff : arrived) {
+            shard.received = shard.received.raise(handoff.from(), handoff.number());
             shard.arrivals.add(new Arrival(handoff.from(), handoff.track().id(0)));
             int row = changes.add(handoff.track(), 0);
+            if (movesOnArrival) {
+                move(changes, row, logTime);
+            }
             publish(number, changes, row, changes.status(row));
         }
         arrived.clear();
@@ -150,9 +162,11 @@ final class World {
                 var track = new TrackRows(1);
                 track.add(changes, row);
                 ShardCounters causes = shard.dependencies.raise(number, shard.commits.size() + 1L);
-                shards.get(receiver).inbox.add(new Handoff(number, receiver, track, causes));
+                long transfer = shard.sent.get(receiver) + 1;
+                shard.sent = shard.sent.raise(receiver, transfer);
+                shards.get(receiver).inbox.add(new Handoff(number, receiver, transfer, track, causes));
                 var cargo = new Cargo.Tracks(new harborwatch.tracking.Handoff(track, new byte[0]), causes);
-                shard.transfers.add(new Transfer(receiver, 1, cargo.encode()));
+                shard.transfers.add(new Transfer(receiver, transfer, cargo.encode()));
                 shard.tracks.remove(changes.id(row));
                 released.add(changes.id(row));
             }
@@ -184,7 +198,7 @@ final class World {
             fly(rows, row, logTime);
             return;
         }
-        long step = isCalm ? 100 : 90_000;
+        long step = isCalm ? 100 : stepE7;
         long east = Math.floorMod((long) rows.lonE7(row) - centreLon + 1_800_000_000L, 3_600_000_000L) - 1_800_000_000;
         place(
                 rows,
@@ -239,7 +253,7 @@ final class World {
         List<ShardSnapshot.InTransit> inTransit = shards.stream()
                 .flatMap(receiver -> receiver.inbox.stream())
                 .filter(handoff -> handoff.from() == commit.shard())
-                .map(handoff -> new ShardSnapshot.InTransit(handoff.to(), 1, handoff.track()))
+                .map(handoff -> new ShardSnapshot.InTransit(handoff.to(), handoff.number(), handoff.track()))
                 .toList();
         return new ShardSnapshot(
                 commit.shard(),
@@ -249,7 +263,7 @@ final class World {
                 commit.dependencies(),
                 shards.get(commit.shard()).tracks.rows().copy(),
                 inTransit,
-                ShardCounters.ZERO,
+                shards.get(commit.shard()).received,
                 Objects.requireNonNullElse(shards.get(commit.shard()).ownership, new CellMap(9, shards.size())));
     }
 
@@ -259,7 +273,7 @@ final class World {
                 0,
                 new IdSet(),
                 shard.transfers,
-                ShardCounters.ZERO,
+                shard.received,
                 ShardCounters.ZERO,
                 shard.ownership,
                 new byte[0],

@@ -38,6 +38,15 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void nodesThatMirrorOnlyTheirReadersAreasGiveNothingOldAndLeaveNothingOut() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
+                        .parallel()
+                        .map(seed -> SimulatedCluster.runWithALocalOfficer(seed).tracksThatChangedSquares())
+                        .sum())
+                .isGreaterThanOrEqualTo(SEEDS / 5);
+    }
+
+    @Test
     void noAttemptSavesAReportThatHasExpired() {
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
                         .parallel()

@@ -59,6 +59,7 @@ final class CommitRecord {
     private final Map<Long, Integer> owners = new HashMap<>();
     private final Map<Long, Release> inTransit = new HashMap<>();
     private final Map<Long, Long> lastVersionNotLive = new HashMap<>();
+    private final Map<Long, Long> lastVersionInNewSquare = new HashMap<>();
     private final PictureScorer scorer;
     private final WrongClocks clocks;
     private final Map<Long, Deque<Long>> recentHandoffs = new HashMap<>();
@@ -179,6 +180,14 @@ final class CommitRecord {
         return lastVersionNotLive.getOrDefault(track, -1L) < version;
     }
 
+    boolean hasKeptItsSquareSince(long track, long version) {
+        return lastVersionInNewSquare.getOrDefault(track, -1L) <= version;
+    }
+
+    int tracksThatChangedSquares() {
+        return lastVersionInNewSquare.size();
+    }
+
     CellMap cells() {
         return cells;
     }
@@ -254,6 +263,10 @@ final class CommitRecord {
                     id,
                     rows.version(row));
             checkOwner(commit, id);
+            if (known != TrackTable.ABSENT
+                    && (((rows.latE7(row) ^ tracks.rows().latE7(known)) | (rows.lonE7(row) ^ tracks.rows().lonE7(known))) & -Officer.SQUARE_E7) != 0) {
+                lastVersionInNewSquare.put(id, rows.version(row));
+            }
             tracks.put(rows, row);
             if (rows.status(row) != Status.LIVE) {
                 lastVersionNotLive.put(id, rows.version(row));

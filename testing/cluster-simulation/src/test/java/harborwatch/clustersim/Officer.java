@@ -16,22 +16,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches a view and asks for snapshots, on one node after another. Neither may be older than what was seen. */
 final class Officer {
+    static final int SQUARE_E7 = 1 << 20;
+
     private static final Pattern LINE = Pattern.compile("\\{\"track\":\"(\\w+)\",(?:\"gone\"|\"version\":(\\d+))");
 
     private final SimulatedCluster cluster;
     private final StreamClient otherClient;
+    private final boolean isLocal;
     private final Map<Long, Long> everOnScreen = new HashMap<>();
     private final Map<Long, Long> inSnapshots = new HashMap<>();
     private Map<Long, Long> seenBeforeView = Map.of();
     private Map<Long, Long> onScreen = new HashMap<>();
     private @Nullable Connection connection;
+    private Bbox box = Bbox.WORLD;
     private boolean restless = true;
 
-    Officer(SimulatedCluster cluster, StreamClient otherClient) {
+    /** One who {@code isLocal} looks at a small area at a time, so nodes mirror only parts of the picture, and also looks tracks up. */
+    Officer(SimulatedCluster cluster, StreamClient otherClient, boolean isLocal) {
+        this.isLocal = isLocal;
         this.cluster = cluster;
         this.otherClient = otherClient;
         cluster.scheduler.every(100, this::stayConnected);
         cluster.scheduler.every(700, this::readSnapshot);
+        if (isLocal) {
+            cluster.scheduler.every(300, this::lookUpATrack);
+        }
     }
 
     void settleDown() {
@@ -43,7 +52,7 @@ final class Officer {
         for (int row = 0; row < earlier.size(); row++) {
             long id = earlier.id(row);
             if (cluster.record.version(id) == earlier.version(row)) {
-                long expected = earlier.status(row) == Status.LIVE ? earlier.version(row) : -1;
+                long expected = earlier.status(row) == Status.LIVE && isIn(box, earlier, row) ? earlier.version(row) : -1;
                 long shown = onScreen.getOrDefault(id, -1L);
                 require(shown == expected, Promise.RECOVERS, "a view has track %x at %d, not %d", id, shown, expected);
             }
@@ -57,7 +66,8 @@ final class Officer {
                     onScreen = new HashMap<>();
                     seenBeforeView = seenByAnyone();
                     connection = new Connection(cluster, this::readView);
-                    process.picture.subscribe(new ViewQuery(Bbox.WORLD, false, false), connection);
+                    box = isLocal ? anySquare() : Bbox.WORLD;
+                    process.picture.subscribe(new ViewQuery(box, false, false), connection);
                 }
             });
         } else if (restless) {
@@ -97,14 +107,51 @@ final class Officer {
     private void readSnapshot() {
         Map<Long, Long> seen = seenByAnyone();
         TrackRows committed = cluster.record.tracks.rows().copy();
+        Bbox read = box;
         cluster.anyHost().run(process -> {
             var _ = process.picture
-                    .tracks(Bbox.WORLD, false)
-                    .thenAccept(list -> cluster.scheduler.after(0, () -> checkSnapshot(list, seen, committed)));
+                    .tracks(read, false)
+                    .thenAccept(list -> cluster.scheduler.after(0, () -> checkSnapshot(read, list, seen, committed)));
         });
     }
 
-    private void checkSnapshot(TrackList list, Map<Long, Long> seen, TrackRows committed) {
+    private void lookUpATrack() {
+        TrackRows rows = cluster.record.tracks.rows();
+        if (rows.size() == 0) {
+            return;
+        }
+        int row = cluster.random.nextInt(rows.size());
+        long id = rows.id(row);
+        long version = rows.version(row);
+        long seen = seenByAnyone().getOrDefault(id, 0L);
+        cluster.anyHost().run(process -> {
+            var _ = process.picture.fate(id).thenAccept(fate -> cluster.scheduler.after(0, () -> {
+                TrackList own = fate.own();
+                boolean isRight = own.size() > 0
+                        ? own.rows().version(0) >= seen
+                        : !own.missingShards().isEmpty() || !cluster.record.isLiveSince(id, version);
+                require(isRight, Promise.FRESH_READS, "track %x was looked up, and was old or missing", id);
+            }));
+        });
+    }
+
+    /** One of those by which nodes mirror the picture, with some track in it. */
+    private Bbox anySquare() {
+        TrackRows rows = cluster.record.tracks.rows();
+        if (rows.size() == 0) {
+            return new Bbox(0, 0, 1, 1);
+        }
+        int row = cluster.random.nextInt(rows.size());
+        int west = rows.lonE7(row) & -SQUARE_E7;
+        int south = rows.latE7(row) & -SQUARE_E7;
+        return new Bbox(west, south, west + SQUARE_E7 - 1, south + SQUARE_E7 - 1);
+    }
+
+    private static boolean isIn(Bbox box, TrackRows rows, int row) {
+        return box.contains(rows.latE7(row), rows.lonE7(row));
+    }
+
+    private void checkSnapshot(Bbox read, TrackList list, Map<Long, Long> seen, TrackRows committed) {
         var listed = new HashMap<Long, Long>();
         for (int row = 0; row < list.size(); row++) {
             long id = list.rows().id(row);
@@ -115,7 +162,9 @@ final class Officer {
         }
         for (int row = 0; row < committed.size(); row++) {
             long id = committed.id(row);
-            boolean liveThroughout = cluster.record.isLiveSince(id, committed.version(row));
+            boolean liveThroughout = cluster.record.isLiveSince(id, committed.version(row))
+                    && isIn(read, committed, row)
+                    && (!isLocal || cluster.record.hasKeptItsSquareSince(id, committed.version(row)));
             require(!liveThroughout || listed.containsKey(id), Promise.FRESH_READS, "a snapshot lacks track %x", id);
         }
     }

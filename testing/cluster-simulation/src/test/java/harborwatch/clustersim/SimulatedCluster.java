@@ -80,6 +80,7 @@ final class SimulatedCluster {
 
     Edition rules = Edition.BLANK;
 
+    private boolean isOfficerLocal;
     private final int nodes;
     private final int replicas;
     private final long finalizedAtMs;
@@ -150,6 +151,12 @@ final class SimulatedCluster {
         return record;
     }
 
+    static CommitRecord runWithALocalOfficer(long seed) {
+        SimulatedCluster cluster = small(seed);
+        cluster.isOfficerLocal = true;
+        return cluster.run();
+    }
+
     /** Returns how many attempts expired. */
     static int runWithDeadlines(long seed) {
         SimulatedCluster cluster = small(seed);
@@ -179,7 +186,7 @@ final class SimulatedCluster {
         var faults = new Faults(this);
         var wholeStream = new StreamClient(this, Set.of());
         var narrowStream = new StreamClient(this, NARROW);
-        var officer = new Officer(this, wholeStream);
+        var officer = new Officer(this, wholeStream, isOfficerLocal);
         var _ = new TrackReader(this, random.nextLong());
         scheduler.runFor(FAULTS_MS);
         faults.endAll();

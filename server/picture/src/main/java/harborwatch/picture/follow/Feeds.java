@@ -205,10 +205,10 @@ public final class Feeds {
         return isAwaited ? feed.newsAgeMs + silentMs - FED_LAG_MS : 0;
     }
 
-    /** Each attempt goes to another replica. */
-    public CompletableFuture<ShardSnapshot> snapshot(int shard, int attempt) {
+    /** It may lack the tracks outside the area. Each attempt goes to another replica. */
+    public CompletableFuture<ShardSnapshot> snapshot(int shard, Area area, int attempt) {
         List<Integer> sources = sources(shard);
-        return ask(sources.get(attempt % sources.size()), new Question(Question.Type.SNAPSHOT, shard, 0))
+        return ask(sources.get(attempt % sources.size()), new Question(Question.Type.SNAPSHOT, shard, 0, area))
                 .thenApply(bytes -> ShardSnapshot.read(new ByteReader(bytes)));
     }
 

@@ -1,11 +1,16 @@
 package harborwatch.picture.follow;
 
+import org.jspecify.annotations.Nullable;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.nio.ByteBuffer;
 
-/** What one node's picture asks another's about a shard. */
-record Question(Type type, int shard, long after) {
+/**
+ * What one node's picture asks another's about a shard.
+ *
+ * @param area all that is wanted of a snapshot. 0.13.0 sends none, and answers as if there were none.
+ */
+record Question(Type type, int shard, long after, @Nullable Area area) {
     static final String CHANNEL = "picture";
 
     private static final int VERSION = 1;
@@ -23,13 +28,21 @@ record Question(Type type, int shard, long after) {
         NEWEST
     }
 
+    Question(Type type, int shard, long after) {
+        this(type, shard, after, null);
+    }
+
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION).putByte(type.ordinal());
-        return out.putVarint(shard).putLong(after).view();
+        out.putVarint(shard).putLong(after);
+        if (area != null) {
+            area.write(out);
+        }
+        return out.view();
     }
 
     static Question decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes).expectVersion("a question about the picture", VERSION);
-        return new Question(Type.values()[in.getByte()], in.getVarintAsInt(), in.getLong());
+        return new Question(Type.values()[in.getByte()], in.getVarintAsInt(), in.getLong(), in.remaining() > 0 ? Area.read(in) : null);
     }
 }

@@ -55,9 +55,9 @@ public final class Relay {
                         .exceptionally(Relay::cutOrRethrow)
                         .thenApply(Page::encode);
             case SNAPSHOT ->
-                local.snapshot(question.shard()).thenApply(snapshot -> {
+                local.examine(question.shard(), snapshot -> {
                     var out = new ByteWriter();
-                    snapshot.write(out);
+                    (question.area() == null ? snapshot : question.area().partOf(snapshot)).write(out);
                     return out.view();
                 });
             case KEPT ->

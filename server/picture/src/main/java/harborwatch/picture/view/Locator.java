@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Asks the shards which of them have some tracks, so that a read of a few need not mirror a whole large cluster. The answer only
+ * Asks the shards which of them have some tracks, so that a read of a few need not mirror the world. The answer only
  * says where to read. Thread-safe. See journal/many-shards.md.
  */
 final class Locator {
@@ -40,7 +40,7 @@ final class Locator {
         context.peers().respond(CHANNEL, (_, request) -> answer(request));
     }
 
-    /** As of a commit after the call. It fails on a node of 0.10.0. */
+    /** As of a commit after the call. */
     CompletableFuture<List<Hit>> ask(int shard, Sought sought) {
         return context.barrier()
                 .apply(shard)

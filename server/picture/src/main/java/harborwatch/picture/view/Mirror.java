@@ -1,5 +1,10 @@
 package harborwatch.picture.view;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.List;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.picture.follow.Barriers;
@@ -13,7 +18,10 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link TileTable} current for the shards that somebody wants: a snapshot first, then every commit. */
+/**
+ * Keeps the {@link TileTable} current for the shards and the area that somebody wants: a snapshot first, then every commit. When the
+ * area grows, another snapshot fills in the new part, and the open views go on meanwhile. See journal/screens-by-area.md.
+ */
 final class Mirror {
     /** Long enough that a client who polls finds the table warm. */
     private static final long WANTED_FOR_MS = 30_000;
@@ -26,7 +34,18 @@ final class Mirror {
     private static final long RETRY_MS = 100;
     private static final long SWEEP_INTERVAL_MS = 1_000;
 
+    /** A snapshot that waits for the commits before it. */
+    private record Filling(ShardSnapshot snapshot, Area part) {}
+
     private static final class Shard {
+        /** Where the table has all its tracks. */
+        Area complete = Area.NOTHING;
+
+        boolean isWantedElsewhere;
+
+        @Nullable
+        Filling filling;
+
         @Nullable
         CommitReader reader;
 
@@ -44,6 +63,10 @@ final class Mirror {
     private final Feeds feeds;
     private final TileTable table;
     private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
+    private final Object2LongOpenHashMap<Area> wantedAtAwakeMs = new Object2LongOpenHashMap<>();
+    /** The wanted areas that the table has yet to take in. */
+    private final List<Area> added = new ArrayList<>();
+
     private Barriers barriers;
     private long sweepAtMs = Long.MIN_VALUE;
 
@@ -58,23 +81,32 @@ final class Mirror {
     }
 
     /** By the clock that a freeze stops: an open view has had no turn to say so again, and must not be reset. */
-    void want(int shard) {
-        shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtAwakeMs =
-                feeds.loop().awakeMs();
+    void want(List<Integer> some, Area area) {
+        long now = feeds.loop().awakeMs();
+        if (!wantedAtAwakeMs.containsKey(area) && !table.area().covers(area)) {
+            added.add(area);
+        }
+        wantedAtAwakeMs.put(area, now);
+        for (int shard : some) {
+            shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtAwakeMs = now;
+        }
     }
 
-    /** Of the last commit applied, or 0 if the shard is not loaded. */
-    long sequence(int shard) {
+    /** Of the last commit applied, or 0 if the shard's tracks in that area are not loaded. It then sees to that. */
+    long sequence(int shard, Area area) {
         Shard state = shards.get(shard);
-        return state == null || state.reader == null
-                ? 0
-                : state.reader.position().sequence();
+        if (state == null || state.reader == null) {
+            return 0;
+        }
+        boolean isComplete = state.complete.covers(area);
+        state.isWantedElsewhere |= !isComplete;
+        return isComplete ? state.reader.position().sequence() : 0;
     }
 
-    /** How often a snapshot of it has been loaded. */
-    int loads(int shard) {
+    /** It rises with each snapshot of the shard that has brought tracks to that area. */
+    int loads(int shard, Area area) {
         Shard state = shards.get(shard);
-        return state == null ? 0 : state.loads;
+        return state == null ? 0 : state.loads + (state.complete.covers(area) ? 1 : 0);
     }
 
     /** Of the last commit applied, or 0. */
@@ -105,7 +137,7 @@ final class Mirror {
     }
 
     boolean isIdle() {
-        return shards.isEmpty();
+        return shards.isEmpty() && wantedAtAwakeMs.isEmpty();
     }
 
     boolean isStale(int shard) {
@@ -119,10 +151,26 @@ final class Mirror {
 
     void poll(long nowMs) {
         barriers = new Barriers(feeds.loop());
+        if (!added.isEmpty()) {
+            table.confineTo(table.area().with(Area.union(added)));
+            added.clear();
+        }
         shards.int2ObjectEntrySet().removeIf(shard -> !follow(shard.getIntKey(), shard.getValue(), nowMs));
         if (nowMs >= sweepAtMs) {
             sweepAtMs = nowMs + SWEEP_INTERVAL_MS;
             table.sweep(feeds.newestLogTime());
+            dropUnwantedAreas();
+        }
+    }
+
+    private void dropUnwantedAreas() {
+        long now = feeds.loop().awakeMs();
+        if (wantedAtAwakeMs.values().removeIf((long atMs) -> now - atMs > WANTED_FOR_MS)) {
+            Area wanted = Area.union(wantedAtAwakeMs.keySet());
+            if (!wanted.equals(table.area())) {
+                table.confineTo(wanted);
+                shards.values().forEach(state -> state.complete = state.complete.within(wanted));
+            }
         }
     }
 
@@ -141,18 +189,39 @@ final class Mirror {
                 state.ownership == null && feeds.loop().context().directory().shardCount() > Coverage.FEW_SHARDS;
         if (state.reader != null && (lacksOwnership || !applyCommits(state, state.reader))) {
             state.reader = null;
+            state.filling = null;
         }
         Tail tail = feeds.tail(shard);
-        if (state.reader == null && nowMs >= state.loadAtMs && tail.sequence() > 0 && !isTooOld(tail.logTime())) {
-            state.loadAtMs = Long.MAX_VALUE;
-            feeds.loop().when(feeds.snapshot(shard, state.failedLoads), got -> load(state, got), _ -> retryLoad(state));
+        if (nowMs < state.loadAtMs || state.filling != null) {
+            return true;
+        }
+        if (state.reader == null && tail.sequence() > 0 && !isTooOld(tail.logTime())) {
+            Area whole = table.area();
+            askForSnapshot(shard, state, whole, got -> load(state, got, whole));
+        } else if (state.reader != null && state.isWantedElsewhere && !state.complete.covers(table.area())) {
+            Area part = table.area().without(state.complete);
+            askForSnapshot(shard, state, part, got -> {
+                state.loadAtMs = feeds.loop().nowMs();
+                state.filling = state.reader == null ? null : new Filling(got, part);
+            });
         }
         return true;
     }
 
+    private void askForSnapshot(int shard, Shard state, Area area, Consumer<ShardSnapshot> then) {
+        state.loadAtMs = Long.MAX_VALUE;
+        feeds.loop().when(feeds.snapshot(shard, area, state.failedLoads), then, _ -> retryLoad(state));
+    }
+
     /** Returns false if it is better to start again from a snapshot. */
-    private boolean applyCommits(Shard state, CommitReader reader) {
-        for (Commit commit = reader.peek(); commit != null; commit = reader.peek()) {
+    private boolean applyCommits(Shard state, CommitReader first) {
+        CommitReader reader = first;
+        while (true) {
+            reader = fillIfDue(state, reader);
+            Commit commit = reader.peek();
+            if (commit == null) {
+                return reader.reach() == CommitReader.Reach.WITHIN;
+            }
             if (isTooOld(commit.logTime())) {
                 return false;
             }
@@ -167,15 +236,37 @@ final class Mirror {
             state.sequence = commit.position().sequence();
             state.logTime = commit.logTime();
         }
-        return reader.reach() == CommitReader.Reach.WITHIN;
     }
 
-    private void load(Shard state, ShardSnapshot snapshot) {
+    /** Returns the reader to go on with. The commits that have passed the snapshot left out its rows, so they are applied again. */
+    private CommitReader fillIfDue(Shard state, CommitReader reader) {
+        Filling filling = state.filling;
+        if (filling == null || filling.snapshot.position().sequence() > state.sequence) {
+            return reader;
+        }
+        state.filling = null;
+        ShardSnapshot snapshot = filling.snapshot;
+        long sequence = snapshot.position().sequence();
+        if (sequence < state.sequence && feeds.tail(reader.shard()).at(sequence + 1) == null) {
+            retryLoad(state);
+            return reader;
+        }
+        Area part = filling.part.within(table.area());
+        table.fill(snapshot, part);
+        state.complete = state.complete.with(part);
+        state.isWantedElsewhere = false;
+        state.failedLoads = 0;
+        state.reader = sequence == state.sequence ? reader : new CommitReader(feeds, reader.shard(), snapshot.position());
+        return state.reader;
+    }
+
+    private void load(Shard state, ShardSnapshot snapshot, Area area) {
         if (isTooOld(snapshot.logTime()) || snapshot.position().sequence() < state.sequence) {
             retryLoad(state);
             return;
         }
         table.load(snapshot);
+        state.complete = area.within(table.area());
         state.ownership = snapshot.ownership();
         state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
         state.sequence = snapshot.position().sequence();

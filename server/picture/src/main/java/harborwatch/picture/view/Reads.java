@@ -26,9 +26,6 @@ public final class Reads {
 
     private static final int TIME_OVER_READING = 3;
 
-    /** With no more, a node's views most likely mirror them all anyway. */
-    private static final int MOST_SHARDS_READ_WHOLE = 64;
-
     /** A track, and those that take its reports. */
     private static final int MOST_TRACKS_IN_A_FATE = 8;
 
@@ -58,6 +55,8 @@ public final class Reads {
     }
 
     private record CopyKey(Bbox box, boolean unconfirmed, List<Integer> missingShards) {}
+
+    private record Search<T>(Locator.Sought sought, Function<Scope, T> answer, CompletableFuture<T> result) {}
 
     private record Enquiry(Whereabouts whereabouts, CompletableFuture<?> result, Runnable then) {}
 
@@ -89,35 +88,40 @@ public final class Reads {
 
     /** Some of the tracks on the screens, which include the best matches. May be partial. */
     public CompletableFuture<TrackList> matching(String text, int limit) {
-        return isSmall()
-                ? tracks(Bbox.WORLD, true, true)
-                : read(
-                        new Locator.Sought(text, 0, limit),
-                        this::hasWaitedForTheRest,
-                        scope -> copy(find(Bbox.WORLD, true, scope), scope));
+        var result = new CompletableFuture<TrackList>();
+        var search = new Search<>(
+                new Locator.Sought(text, 0, limit),
+                scope -> copy(entriesOf(scope).stream().filter(entry -> entry.tile.rows.isOnScreen(entry.slot)).toList(), scope),
+                result);
+        mirror.feeds().loop().post(() -> enquire(search, MOST_ENQUIRIES));
+        return result;
     }
 
     public CompletableFuture<Fate> fate(long id) {
-        // A track that is found needs no other shard.
-        Predicate<Scope> isEnough = scope -> {
-            Entry own = table.find(id);
-            return (own != null && own.tile.rows.isOnScreen(own.slot) && !scope.withholds(own))
-                    || hasWaitedForTheRest(scope);
-        };
-        return read(new Locator.Sought("", id, MOST_TRACKS_IN_A_FATE), isEnough, scope -> {
-            Entry own = table.find(id);
-            Tombstones.Tombstone end = table.tombstone(id);
-            List<Entry> suppressed = own != null || id == 0
-                    ? List.of()
-                    : table.entries().stream()
-                            .filter(entry -> entry.tile.rows.suppressedFor(entry.slot) == id && !scope.withholds(entry))
-                            .toList();
-            return new Fate(
-                    copyOfOne(own == null || scope.withholds(own) ? List.of() : List.of(own), scope),
-                    end == null || !end.status().isFinal() ? null : end.status(),
-                    end == null ? 0 : end.survivor(),
-                    copyOfOne(suppressed, scope));
+        var result = new CompletableFuture<Fate>();
+        var search = new Search<>(
+                new Locator.Sought("", id, MOST_TRACKS_IN_A_FATE), scope -> fate(id, scope), result);
+        mirror.feeds().loop().post(() -> {
+            // An officer mostly asks about a track on the screen. If that is still there, no other shard need be asked.
+            Set<Long> own = Set.of(id);
+            Predicate<Scope> isFound = scope -> !scope.isConfirmed() || !entriesOf(scope).isEmpty();
+            follow(search, new Scope(mirror, own, mirror.shardsOf(own), List.of()), isFound, MOST_ENQUIRIES);
         });
+        return result;
+    }
+
+    private Fate fate(long id, Scope scope) {
+        List<Entry> found = entriesOf(scope);
+        List<Entry> own = found.stream().filter(entry -> entry.id == id).toList();
+        List<Entry> suppressed = found.stream()
+                .filter(entry -> own.isEmpty() && id != 0 && entry.tile.rows.suppressedFor(entry.slot) == id)
+                .toList();
+        Tombstones.Tombstone end = table.tombstone(id);
+        return new Fate(
+                copyOfOne(own, scope),
+                end == null || !end.status().isFinal() ? null : end.status(),
+                end == null ? 0 : end.survivor(),
+                copyOfOne(suppressed, scope));
     }
 
     boolean isWaiting() {
@@ -172,43 +176,44 @@ public final class Reads {
         return result;
     }
 
-    private boolean isSmall() {
-        return mirror.feeds().loop().context().directory().shardCount() <= MOST_SHARDS_READ_WHOLE;
-    }
-
-    private <T> CompletableFuture<T> read(Locator.Sought sought, Predicate<Scope> isEnough, Function<Scope, T> answer) {
-        if (isSmall()) {
-            return read(Bbox.WORLD, isEnough, answer);
+    /** Asks the owners which of them have what is sought, and then follows only those tracks. */
+    private <T> void enquire(Search<T> search, int attempts) {
+        if (attempts == 0) {
+            search.result.completeExceptionally(PictureException.busy());
+            return;
         }
-        var result = new CompletableFuture<T>();
-        mirror.feeds()
-                .loop()
-                .post(() -> enquire(
-                        sought,
-                        MOST_ENQUIRIES,
-                        new Read<>(new Scope(mirror, Bbox.WORLD), Bbox.WORLD, isEnough, answer, result)));
-        return result;
+        var found = new Whereabouts(mirror.feeds().loop(), locator, search.sought);
+        enquiries.add(new Enquiry(found, search.result, () -> {
+            if (found.silent().size() == mirror.feeds().loop().context().directory().shardCount()) {
+                search.result.completeExceptionally(PictureException.unconfirmed(found.silent()));
+                return;
+            }
+            Set<Long> tracks = found.tracks();
+            Predicate<Scope> hasAll = scope -> !scope.isConfirmed() || tracks.stream().allMatch(this::isAccountedFor);
+            follow(search, new Scope(mirror, tracks, found.holders(), found.silent()), hasAll, attempts - 1);
+        }));
     }
 
-    /** Answers a read of the world from the shards that have what it seeks. A track can leave one before it is loaded, and is then sought again. */
-    private <T> void enquire(Locator.Sought sought, int attempts, Read<T> read) {
-        var whereabouts = new Whereabouts(mirror.feeds().loop(), locator, sought);
-        enquiries.add(new Enquiry(whereabouts, read.result, () -> {
-            Set<Long> tracks = whereabouts.tracks();
-            Function<Scope, Boolean> settle = scope -> {
-                boolean hasAll = !scope.isConfirmed() || tracks.stream().allMatch(this::isAccountedFor);
-                if (!hasAll && attempts > 1) {
-                    enquire(sought, attempts - 1, read);
-                    return false;
-                }
-                return hasAll
-                        ? read.result.complete(read.answer.apply(scope))
-                        : read.result.completeExceptionally(PictureException.busy());
-            };
-            var attempt = new CompletableFuture<Boolean>();
-            var _ = attempt.exceptionally(read.result::completeExceptionally);
-            waiting.add(new Read<>(new Scope(mirror, whereabouts), Bbox.WORLD, read.isEnough, settle, attempt));
-        }));
+    /** A track can leave its shard before that is loaded, and is then sought again. */
+    private <T> void follow(Search<T> search, Scope scope, Predicate<Scope> hasAll, int enquiriesLeft) {
+        Function<Scope, Boolean> settle = _ -> {
+            if (hasAll.test(scope)) {
+                return search.result.complete(search.answer.apply(scope));
+            }
+            enquire(search, enquiriesLeft);
+            return false;
+        };
+        var attempt = new CompletableFuture<Boolean>();
+        var _ = attempt.exceptionally(search.result::completeExceptionally);
+        waiting.add(new Read<>(scope, Bbox.WORLD, this::hasWaitedForTheRest, settle, attempt));
+    }
+
+    private List<Entry> entriesOf(Scope scope) {
+        return scope.tracks().stream()
+                .sorted()
+                .map(table::find)
+                .filter(entry -> entry != null && !scope.withholds(entry))
+                .toList();
     }
 
     private boolean isAccountedFor(long track) {

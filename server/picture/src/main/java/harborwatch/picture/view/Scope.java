@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import java.util.Collection;
+import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.picture.follow.Barriers;
@@ -24,15 +26,22 @@ final class Scope {
 
     private static final long DEADLINE_MS = 3_000;
     private static final long LOAD_PATIENCE_MS = 1_000;
+    /** Well within the time for which the mirror keeps what was wanted. */
+    private static final long WANT_EVERY_MS = 400;
 
     private final Mirror mirror;
     private final Loop loop;
     private final Bbox box;
     private final @Nullable Set<Long> tracks;
+    private final Area area;
+    /** Those that did not say whether they have a track that is sought. */
+    private final Set<Integer> silent = new TreeSet<>();
+
     private final long cameAtMs;
     private final TreeSet<Integer> unconfirmed = new TreeSet<>();
     private final TreeSet<Integer> met = new TreeSet<>();
     private @Nullable Barriers barriers;
+    private long wantAtAwakeMs = Long.MIN_VALUE;
     private int edition;
     private int loads;
     private List<Integer> shards = List.of();
@@ -44,27 +53,33 @@ final class Scope {
     }
 
     /** For some tracks, wherever they go from where they were found. */
-    Scope(Mirror mirror, Whereabouts found) {
-        this(mirror, Bbox.WORLD, found.tracks());
-        met.addAll(found.shards());
+    Scope(Mirror mirror, Set<Long> tracks, Collection<Integer> holders, Collection<Integer> silent) {
+        this(mirror, Bbox.WORLD, tracks);
+        met.addAll(holders);
+        this.silent.addAll(silent);
     }
 
     private Scope(Mirror mirror, Bbox box, @Nullable Set<Long> tracks) {
         this.tracks = tracks;
         this.mirror = mirror;
         this.box = box;
+        area = tracks == null ? Area.around(box) : Area.ofTracks(tracks);
         loop = mirror.feeds().loop();
         cameAtMs = loop.nowMs();
     }
 
     void poll(long nowMs) {
         followCellMap();
-        shards.forEach(mirror::want);
+        if (loop.awakeMs() >= wantAtAwakeMs) {
+            wantAtAwakeMs = loop.awakeMs() + WANT_EVERY_MS;
+            mirror.want(shards, area);
+        }
         if (isConfirmed()) {
             return;
         }
         startAgainAfterALoad(nowMs);
-        if (nowMs - cameAtMs > LOAD_PATIENCE_MS || unconfirmed.stream().allMatch(shard -> mirror.sequence(shard) > 0)) {
+        long unloaded = unconfirmed.stream().filter(shard -> mirror.sequence(shard, area) == 0).count();
+        if (unloaded == 0 || nowMs - cameAtMs > LOAD_PATIENCE_MS) {
             confirm();
         }
     }
@@ -77,12 +92,17 @@ final class Scope {
     private void confirm() {
         Barriers own = Objects.requireNonNullElse(barriers, mirror.barriers());
         barriers = own;
-        if (unconfirmed.removeIf(shard -> mirror.sequence(shard) >= own.sequence(shard))) {
+        if (unconfirmed.removeIf(shard -> mirror.sequence(shard, area) >= own.sequence(shard))) {
             edition++;
             if (shards.size() < shardCount) {
                 widen();
             }
         }
+    }
+
+    /** Those that are sought, if it is not for a box. */
+    Set<Long> tracks() {
+        return area.tracks();
     }
 
     /** False for a track that others' readers have brought to the table, and that may be old. */
@@ -103,7 +123,7 @@ final class Scope {
     }
 
     List<Integer> unconfirmed() {
-        return List.copyOf(unconfirmed);
+        return Stream.concat(unconfirmed.stream(), silent.stream()).distinct().sorted().toList();
     }
 
     /** A released track may have a newer version in the shard that it was sent to, which publishes it on arrival. */
@@ -160,7 +180,7 @@ final class Scope {
         if (isOverdue(nowMs)) {
             return;
         }
-        int loadsNow = shards.stream().mapToInt(mirror::loads).sum();
+        int loadsNow = shards.stream().mapToInt(shard -> mirror.loads(shard, area)).sum();
         if (loadsNow != loads) {
             loads = loadsNow;
             barriers = null;
@@ -200,6 +220,7 @@ final class Scope {
         needed.stream().filter(shard -> !shards.contains(shard)).forEach(unconfirmed::add);
         unconfirmed.retainAll(needed);
         shards = needed;
+        wantAtAwakeMs = Long.MIN_VALUE;
         edition++;
     }
 }

@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The highest version of each track, by tile. Shards may be applied in any order. Each change bears the current
+ * The highest version of each track in an {@link Area}, by tile. Shards may be applied in any order. Each change bears the current
  * stamp, and {@link #cut} starts a new one, so "what changed after stamp S" serves a first picture, a frame and a
  * client that skipped frames alike.
  */
@@ -58,7 +60,7 @@ final class TileTable {
     private final LongOpenHashSet renamed = new LongOpenHashSet();
 
     private final Set<Entry> inTransit = new LinkedHashSet<>();
-    private final TrackRows unpacked = new TrackRows();
+    private final WatchedRows watched = new WatchedRows(entries);
     private final Tombstones tombstones = new Tombstones();
     private final LongArrayFIFOQueue sweepStamps = new LongArrayFIFOQueue();
     private final Map<Integer, ShardCounters> received = new HashMap<>();
@@ -66,11 +68,27 @@ final class TileTable {
     private final Int2ObjectOpenHashMap<Commit> lastCommits = new Int2ObjectOpenHashMap<>();
 
     private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
+    private Area area = Area.NOTHING;
+    private Area.Lookup lookup = area.lookup();
     private long stamp = 1;
     private long forgottenStamp;
 
     TileTable(Names names) {
         this.names = names;
+    }
+
+    Area area() {
+        return area;
+    }
+
+    /** What is new to the area gets only the tracks that change, until each shard's are {@link #fill filled in}. */
+    void confineTo(Area next) {
+        boolean shrinks = !next.covers(area);
+        area = next;
+        lookup = next.lookup();
+        if (shrinks) {
+            matching(entry -> !lookup.has(entry.tile.rows, entry.slot)).forEach(entry -> leave(entry, entry.tile.rows, entry.slot));
+        }
     }
 
     /** Returns the stamp of all changes so far. Later changes get higher ones. */
@@ -173,11 +191,11 @@ final class TileTable {
     }
 
     void apply(Commit commit) {
-        putAll(commit.rows().unpackInto(unpacked), commit.shard(), commit.epoch());
+        watched.pick(commit, lookup, (rows, picked) -> putAll(rows, picked, commit.shard(), commit.epoch()));
         lastCommits.put(commit.shard(), commit);
         Transit transit = Transit.of(commit);
         for (long id : commit.released()) {
-            release(id, transit);
+            release(id, Long.MAX_VALUE, transit);
         }
         if (commit.position().sequence() <= snapshotsDependOn.get(commit.shard())) {
             dropArrived(transit);
@@ -186,22 +204,30 @@ final class TileTable {
 
     /** Replaces what is known from one shard. */
     void load(ShardSnapshot snapshot) {
+        var present = new LongOpenHashSet(idsOf(snapshot.tracks()));
+        snapshot.inTransit().forEach(transfer -> present.addAll(LongList.of(idsOf(transfer.tracks()))));
+        matching(entry -> entry.shard == snapshot.shard() && !present.contains(entry.id)).forEach(this::lose);
+        fill(snapshot, area);
+    }
+
+    /** Adds a shard's tracks in a part of the area. The commits after the snapshot must follow, even those that were applied before. */
+    void fill(ShardSnapshot snapshot, Area part) {
         int shard = snapshot.shard();
-        putAll(snapshot.tracks(), shard, snapshot.epoch());
-        var owned = new LongOpenHashSet(idsOf(snapshot.tracks()));
-        var present = new LongOpenHashSet(owned);
+        Area.Lookup inPart = part.lookup();
+        Consumer<TrackRows> add = rows -> putAll(
+                rows,
+                IntArrayList.toList(IntStream.range(0, rows.size()).filter(row -> inPart.has(rows, row))),
+                shard,
+                snapshot.epoch());
+        add.accept(snapshot.tracks());
         Transit transit = Transit.of(snapshot);
         for (ShardSnapshot.InTransit transfer : snapshot.inTransit()) {
-            putAll(transfer.tracks(), shard, snapshot.epoch());
-            for (long id : idsOf(transfer.tracks())) {
-                present.add(id);
-                // It may have come back before the transfer was known to have arrived.
-                if (!owned.contains(id)) {
-                    release(id, transit);
-                }
+            TrackRows sent = transfer.tracks();
+            add.accept(sent);
+            for (int row = 0; row < sent.size(); row++) {
+                release(sent.id(row), sent.version(row), transit);
             }
         }
-        matching(entry -> entry.shard == shard && !present.contains(entry.id)).forEach(this::lose);
         // A shard that was away can still list a transfer whose track has arrived, ended and been forgotten.
         lastCommits
                 .values()
@@ -280,13 +306,14 @@ final class TileTable {
     }
 
     /** Takes rows of distinct tracks. The time goes to cache misses, so short loops first make them overlap. */
-    private void putAll(TrackRows rows, int shard, long epoch) {
+    private void putAll(TrackRows rows, IntArrayList picked, int shard, long epoch) {
+        int[] numbers = picked.elements();
         @Nullable Object[] known = new Object[FETCHED_ROWS];
         @Nullable TrackRows[] homes = new TrackRows[FETCHED_ROWS];
         int[] slots = new int[FETCHED_ROWS];
-        for (int from = 0; from < rows.size(); from += FETCHED_ROWS) {
-            int count = Math.min(FETCHED_ROWS, rows.size() - from);
-            entries.find(rows, from, count, known);
+        for (int from = 0; from < picked.size(); from += FETCHED_ROWS) {
+            int count = Math.min(FETCHED_ROWS, picked.size() - from);
+            entries.find(rows, numbers, from, count, known);
             for (int i = 0; i < count; i++) {
                 Entry entry = (Entry) known[i];
                 homes[i] = entry == null ? null : entry.tile.rows;
@@ -299,8 +326,13 @@ final class TileTable {
             }
             for (int i = 0; i < count; i++) {
                 Entry entry = (Entry) known[i];
-                if (rows.version(from + i) > (entry == null ? buriedVersion(rows.id(from + i)) : entry.version())) {
-                    put(entry, rows, from + i, shard, epoch);
+                int row = numbers[from + i];
+                long newest = entry == null ? buriedVersion(rows.id(row)) : entry.version();
+                if (rows.version(row) > newest) {
+                    put(entry, rows, row, shard, epoch);
+                } else if (rows.version(row) == newest && entry != null && entry.tile != overdue) {
+                    // Commits that are applied again have passed the one that released it before it came back.
+                    endTransit(entry);
                 }
             }
         }
@@ -319,6 +351,10 @@ final class TileTable {
         long key = Tile.keyOf(rows, row);
         boolean isNews = true;
         if (entry == null || entry.tile.key != key) {
+            if (!lookup.has(rows, row)) {
+                leave(entry, rows, row);
+                return;
+            }
             entry = place(entry, id, tiles.computeIfAbsent(key, this::newTile));
         } else if (entry.shard != shard || needsIntroducing(entry, rows, row)) {
             introduce(entry);
@@ -332,11 +368,23 @@ final class TileTable {
         entry.tile.rows.update(entry.slot, rows, row);
         entry.shard = shard;
         entry.epoch = epoch;
+        endTransit(entry);
+        entry.tile.markChanged(entry.slot, stamp);
+    }
+
+    private void endTransit(Entry entry) {
         if (entry.transit != null) {
             entry.transit = null;
             inTransit.remove(entry);
         }
-        entry.tile.markChanged(entry.slot, stamp);
+    }
+
+    /** For a row outside the area. No older one may bring the track back, but this one may when the area grows. */
+    private void leave(@Nullable Entry entry, TrackRows rows, int row) {
+        tombstones.put(rows.id(row), new Tombstone(rows.version(row) - 1, rows.status(row), 0));
+        if (entry != null) {
+            remove(entry);
+        }
     }
 
     private static long[] idsOf(TrackRows rows) {
@@ -376,9 +424,10 @@ final class TileTable {
         return entry;
     }
 
-    private void release(long id, Transit transit) {
+    /** One of a later version has come back before the transfer was known to have arrived. */
+    private void release(long id, long version, Transit transit) {
         Entry entry = entries.get(id);
-        if (entry != null && entry.shard == transit.fromShard()) {
+        if (entry != null && entry.shard == transit.fromShard() && entry.version() <= version) {
             entry.transit = transit;
             entry.sweepsInTransit = 0;
             inTransit.add(entry);

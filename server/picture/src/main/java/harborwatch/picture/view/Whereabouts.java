@@ -9,12 +9,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One read's enquiry of every shard. It has two rounds, since a track that changes shards during the first can be in neither answer. */
 final class Whereabouts {
     private static final int ROUNDS = 2;
-    private static final long PATIENCE_MS = 500;
+    /** Longer than an election. */
+    private static final long PATIENCE_MS = 2_000;
     private static final long RETRY_MS = 25;
 
     private final Loop loop;
@@ -36,6 +36,10 @@ final class Whereabouts {
 
     /** Returns true when it is over. */
     boolean poll(long nowMs) {
+        // A track that is found needs no other shard.
+        if (hits.stream().anyMatch(hit -> hit.track() == sought.track())) {
+            return true;
+        }
         if (!awaited.isEmpty() && nowMs < roundEndsAtMs) {
             if (nowMs >= retryAtMs) {
                 retryAtMs = nowMs + RETRY_MS;
@@ -66,12 +70,15 @@ final class Whereabouts {
                 .collect(Collectors.toSet());
     }
 
-    /** Those that had one of the {@link #tracks}, and those that did not say. */
-    List<Integer> shards() {
+    /** Those that had one of the {@link #tracks}. */
+    List<Integer> holders() {
         Set<Long> tracks = tracks();
-        Stream<Integer> holders =
-                hits.stream().filter(hit -> tracks.contains(hit.track())).map(Hit::shard);
-        return Stream.concat(holders, silent.stream()).distinct().toList();
+        return hits.stream().filter(hit -> tracks.contains(hit.track())).map(Hit::shard).toList();
+    }
+
+    /** Those that did not say. */
+    List<Integer> silent() {
+        return List.copyOf(silent);
     }
 
     private void ask(int shard) {

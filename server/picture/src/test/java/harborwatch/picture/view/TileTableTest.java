@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import harborwatch.picture.follow.Area;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
@@ -27,6 +28,10 @@ class TileTableTest {
     private static final long TRACK = 7;
 
     private final TileTable table = new TileTable(Names.NONE);
+
+    TileTableTest() {
+        table.confineTo(Area.WORLD);
+    }
 
     @Test
     void aShardThatWasAwayDoesNotBringBackATrackThatItHadSentAndThatHasEnded() {

@@ -301,6 +301,11 @@ public record Commit(
         return Ledger.read(new ByteReader(encodedLedger));
     }
 
+    /** The tracks that it takes over. */
+    public List<Arrival> arrivals() {
+        return Ledger.readArrivals(new ByteReader(encodedLedger));
+    }
+
     /** For readers, who have no use for the saved ids. Those are nearly all of a ledger. */
     public Ledger ledgerWithoutIds() {
         return Ledger.read(new ByteReader(encodedLedger), _ -> new IdSet());

@@ -145,10 +145,6 @@ public record Ledger(
         for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
             transfers.add(Transfer.read(each));
         }
-        var arrivals = new ArrayList<Arrival>();
-        for (ByteReader each = sections.reader(ARRIVALS); each.remaining() > 0; ) {
-            arrivals.add(Arrival.read(each));
-        }
         ByteReader counts = sections.reader(COUNTS);
         return new Ledger(
                 counts.getVarint(),
@@ -162,8 +158,20 @@ public record Ledger(
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
                 sections.has(OVERLAPS),
                 sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
-                arrivals,
+                arrivalsIn(sections),
                 sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0,
                 sections.has(OWNERSHIP_CHECKED));
+    }
+
+    static List<Arrival> readArrivals(ByteReader in) {
+        return arrivalsIn(Sections.read("a record's ledger", in, ARRIVALS));
+    }
+
+    private static List<Arrival> arrivalsIn(Sections sections) {
+        var arrivals = new ArrayList<Arrival>();
+        for (ByteReader each = sections.reader(ARRIVALS); each.remaining() > 0; ) {
+            arrivals.add(Arrival.read(each));
+        }
+        return arrivals;
     }
 }
