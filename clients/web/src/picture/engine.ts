@@ -107,7 +107,7 @@ export class Engine {
     const detail = `plots=${String(look.filter.plots)}&coarse=${String(isCoarse(look.camera))}`;
     const query = `${bboxParameter(this.area)}&unconfirmed=true&overload=true&${detail}`;
     if (query !== this.query && this.token !== '') {
-      this.link.watch((this.query = query));
+      this.link.watch((this.query = query), this.area);
       this.recovery = new Recovery();
     }
     this.sceneChanged();

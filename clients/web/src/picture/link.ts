@@ -1,5 +1,7 @@
+import type { Bbox } from '../geo/mercator';
 import { MessageSplitter } from './bytes';
 import { FrameDecoder, type Frame } from './frames';
+import { homesOf } from './homes';
 import { LagWatch } from './lag';
 
 /** Three of a busy node's frames. After failures the wait grows, so that a slow network gets through in the end. */
@@ -10,6 +12,8 @@ const WAITING_MS = 6000;
 const RETRY_MS = 250;
 /** Several are tried at once, because a second frozen node must not cost a second wait. */
 const CANDIDATES = 3;
+/** How long each of an area's homes has to itself, before the next node is asked too. */
+const HEAD_START_MS = 200;
 
 /** Opens a node's view, and rejects if the node refuses. */
 export type OpenView = (node: string, query: string, signal: AbortSignal) => Promise<ReadableStream<Uint8Array>>;
@@ -30,6 +34,9 @@ export class Link {
   nodes: readonly string[];
   private readonly lag = new LagWatch();
   private session?: AbortController;
+  private wanted?: { query: string; box?: Bbox };
+  /** False behind a balanced address, from where the nodes' own may be out of reach. */
+  private reachesNodes = false;
   private readonly fresher: string[] = [];
 
   constructor(
@@ -47,25 +54,33 @@ export class Link {
   setNodes(urls: string[]): void {
     const current = this.node.replace('//localhost:', '//127.0.0.1:');
     this.nodes = urls.map((url) => (url === current ? this.node : url));
+    if (!this.reachesNodes && this.nodes.length > 1 && this.nodes.includes(this.node)) {
+      this.reachesNodes = true;
+      const { wanted } = this;
+      if (wanted?.box && homesOf(wanted.box, this.nodes)[0] !== this.node) this.watch(wanted.query, wanted.box);
+    }
   }
 
-  /** Replaces the view with another. */
-  watch(query: string): void {
+  /** Replaces the view with another. Given its box, it looks for the node that serves that area. */
+  watch(query: string, box?: Bbox): void {
     this.close();
+    this.wanted = { query, box };
     this.session = new AbortController();
     void this.keepOpen(query, this.session.signal);
   }
 
   close(): void {
     this.session?.abort();
+    this.wanted = undefined;
   }
 
   private async keepOpen(query: string, closed: AbortSignal): Promise<void> {
     let candidates = [this.node];
+    let homes = this.homesAmong(this.nodes);
     for (let failures = 0; ; failures++) {
       const patienceMs = Math.min(MAX_SILENCE_MS, SILENCE_MS * (1 + Math.max(0, failures - 1) / 2));
       try {
-        await this.follow(candidates, query, closed, patienceMs, () => (failures = 0));
+        await this.follow(homes, candidates, query, closed, patienceMs, () => (failures = 0));
       } catch (error) {
         if (!closed.aborted) this.listener.onFailure(error);
       }
@@ -73,19 +88,36 @@ export class Link {
       if (closed.aborted) return;
       const others = this.nodes.filter((node) => node !== this.node);
       candidates = this.someOf(failures % 2 === 0 && others.length > 0 ? others : [this.node, ...others]);
+      homes = failures === 0 && this.fresher.length === 0 ? this.homesAmong(others) : [];
       if (this.fresher.length > 0) candidates = this.fresher.splice(0);
     }
   }
 
+  private homesAmong(nodes: readonly string[]): string[] {
+    return this.wanted?.box && this.reachesNodes ? homesOf(this.wanted.box, nodes) : [];
+  }
+
   /** Reads from the first candidate to answer, until it fails. */
-  private async follow(candidates: string[], query: string, closed: AbortSignal, patienceMs: number, ok: () => void) {
+  private async follow(
+    homes: string[],
+    candidates: string[],
+    query: string,
+    closed: AbortSignal,
+    patienceMs: number,
+    ok: () => void,
+  ) {
     const askedAtMs = performance.now();
     const attempt = new AbortController();
     const giveUpAfter = (ms: number, reason: string) => setTimeout(() => attempt.abort(new Error(reason)), ms);
     const waiting = giveUpAfter(WAITING_MS, 'The node has no picture to give.');
-    let silence = giveUpAfter(patienceMs, 'No node answers.');
+    let silence = giveUpAfter(patienceMs + homes.length * HEAD_START_MS, 'No node answers.');
     try {
-      const { node, reader } = await this.firstToAnswer(candidates, query, AbortSignal.any([closed, attempt.signal]));
+      const { node, reader } = await this.firstToAnswer(
+        homes,
+        candidates,
+        query,
+        AbortSignal.any([closed, attempt.signal]),
+      );
       this.node = node;
       const splitter = new MessageSplitter();
       const decoder = new FrameDecoder();
@@ -125,15 +157,30 @@ export class Link {
     }
   }
 
-  private async firstToAnswer(candidates: string[], query: string, signal: AbortSignal): Promise<Stream> {
-    const tries = candidates.map((node) => ({ node, lost: new AbortController() }));
-    const winner = await Promise.any(
-      tries.map(async ({ node, lost }) => {
-        const body = await this.open(node, query, AbortSignal.any([signal, lost.signal]));
-        return { node, reader: body.getReader() };
-      }),
-    );
-    for (const { node, lost } of tries) if (node !== winner.node) lost.abort();
+  /** Asks the homes in turn, each of which may decline, and then all the candidates at once. */
+  private async firstToAnswer(
+    homes: string[],
+    candidates: string[],
+    query: string,
+    signal: AbortSignal,
+  ): Promise<Stream> {
+    const tries = [...homes, ...candidates].map((node) => ({ node, lost: new AbortController() }));
+    let turn: Promise<unknown> = Promise.resolve();
+    const answers = tries.map(({ node, lost }, index) => {
+      const isHome = index < homes.length;
+      const over = AbortSignal.any([signal, lost.signal]);
+      const opened = turn.then(() => {
+        over.throwIfAborted();
+        return this.open(node, isHome ? `${query}&if_room=true` : query, over);
+      });
+      if (isHome) turn = turn.then(() => failedOrLate(opened));
+      return opened.then((body) => ({ node, lost, reader: body.getReader() }));
+    });
+    // A home's reason for declining is not the officer's concern.
+    const winner = await Promise.any(answers).catch((error: unknown) => {
+      throw new AggregateError((error as AggregateError).errors.slice(homes.length));
+    });
+    for (const { lost } of tries) if (lost !== winner.lost) lost.abort();
     return winner;
   }
 
@@ -141,4 +188,11 @@ export class Link {
     const start = Math.floor(this.random() * nodes.length);
     return [...nodes.slice(start), ...nodes.slice(0, start)].slice(0, CANDIDATES);
   }
+}
+
+function failedOrLate(answer: Promise<unknown>): Promise<void> {
+  return new Promise((resolve) => {
+    setTimeout(resolve, HEAD_START_MS);
+    answer.catch(() => resolve());
+  });
 }

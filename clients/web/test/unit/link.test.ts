@@ -1,19 +1,25 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import type { Bbox } from '../../src/geo/mercator';
+import { homesOf } from '../../src/picture/homes';
 import { Link, type OpenView } from '../../src/picture/link';
 import { explain, isBadToken, Refusal } from '../../src/server/request';
 import { framed, message } from './wire';
 
-type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing' | 'slow';
+type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing' | 'slow' | 'full';
 
 /** Nodes that send a frame every 250 ms while they are well. */
-function watching(health: Record<string, Health>) {
+function watching(health: Record<string, Health>, box?: Bbox, origin = Object.keys(health)[0] ?? '') {
   const streams = new Set<string>();
   const open: OpenView = (node, query, signal) =>
     new Promise((resolve, reject) => {
       signal.addEventListener('abort', () => reject(signal.reason as Error));
       if (health[node] === 'dead') reject(new TypeError('Failed to fetch'));
       if (health[node] === 'refusing') reject(new Refusal(401, 'unknown token'));
-      if (health[node] !== 'well' && health[node] !== 'waiting') return;
+      if (health[node] === 'full' && query.endsWith('if_room=true')) {
+reject(new Refusal(429, 'many views'));
+return;
+}
+      if (health[node] !== 'well' && health[node] !== 'waiting' && health[node] !== 'full') return;
       const start = (stream: ReadableStreamDefaultController<Uint8Array>) => {
         const end = (reason: unknown) => {
           clearInterval(timer);
@@ -24,7 +30,7 @@ function watching(health: Record<string, Health>) {
           if (health[node] === 'dead') end(new TypeError('network error'));
           else if (health[node] === 'slow') stream.enqueue(framed(message(2, Date.now() - 3000)));
           else if (health[node] !== 'frozen')
-            stream.enqueue(framed(message(health[node] === 'well' ? 2 : 0, Date.now())));
+            stream.enqueue(framed(message(health[node] === 'waiting' ? 0 : 2, Date.now())));
         };
         const timer = setInterval(send, 250);
         streams.add(`${node}?${query}`);
@@ -36,9 +42,9 @@ function watching(health: Record<string, Health>) {
   const heard: number[] = [];
   const failures: unknown[] = [];
   const listener = { onFrame: () => heard.push(Date.now()), onFailure: (error: unknown) => failures.push(error) };
-  const link = new Link(Object.keys(health)[0] ?? '', open, lagMs, listener, () => 0);
-  link.setNodes(Object.keys(health));
-  link.watch('here');
+  const link = new Link(origin, open, lagMs, listener, () => 0);
+  link.setNodes(Object.keys(health).filter((node) => node !== 'proxy'));
+  link.watch('here', box);
   const longestGapMs = () =>
     Math.max(...[...heard, Date.now()].map((time, index) => time - (heard[index - 1] ?? time)));
   return { link, streams, failures, longestGapMs };
@@ -110,4 +116,42 @@ test('a refused token is told apart from an outage', async () => {
   await vi.advanceTimersByTimeAsync(100);
   expect(failures.map(isBadToken)).toEqual([false, true]);
   expect(failures.map(explain)).toEqual(['No node can be reached.', 'Unknown token.']);
+});
+
+const PORT: Bbox = [23.1, 39.0, 23.3, 39.2];
+const FIVE = ['a', 'b', 'c', 'd', 'e'];
+const [FIRST = '', SECOND = '', THIRD = ''] = homesOf(PORT, FIVE);
+const all = (state: Health) => Object.fromEntries(FIVE.map((node) => [node, state]));
+
+test('the homes of an area are those that the Java client finds', () => {
+  const nodes = [1, 2, 3, 4, 5, 6].map((node) => `https://127.0.0.1:840${node}`);
+  const ports = (box: Bbox) =>
+    homesOf(box, nodes)
+      .map((node) => node.slice(-1))
+      .join('');
+  expect([ports(PORT), ports([-71, -34, -70, -33]), ports([0, 0, 50, 50])]).toEqual(['561', '126', '561']);
+});
+
+test('a view goes to the first home that has room, and to the next when that and another freeze', async () => {
+  const health = { ...all('well'), [FIRST]: 'full' as Health };
+  const { link, streams, failures, longestGapMs } = watching(health, PORT);
+  await vi.advanceTimersByTimeAsync(3000);
+  expect([[...streams], failures]).toEqual([[`${SECOND}?here&if_room=true`], []]);
+
+  health[FIRST] = health[SECOND] = 'frozen';
+  await vi.advanceTimersByTimeAsync(10_000);
+  expect([link.node, streams.size]).toEqual([THIRD, 1]);
+  expect(longestGapMs()).toBeLessThan(2000);
+});
+
+test('if no home has room, the node in use serves', async () => {
+  const { streams, failures } = watching(all('full'), PORT);
+  await vi.advanceTimersByTimeAsync(3000);
+  expect([[...streams], failures]).toEqual([['a?here'], []]);
+});
+
+test('behind a balanced address, no home is asked', async () => {
+  const { streams } = watching({ ...all('well'), proxy: 'well' }, PORT, 'proxy');
+  await vi.advanceTimersByTimeAsync(3000);
+  expect([...streams]).toEqual(['proxy?here']);
 });

@@ -1,5 +1,8 @@
 package harborwatch.client;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +33,11 @@ public final class Follower implements AutoCloseable {
         /** For the next connection. */
         String path();
 
+        /** That of a view. */
+        default @Nullable Bbox box() {
+            return null;
+        }
+
         Messages read(InputStream stream);
     }
 
@@ -55,7 +63,7 @@ public final class Follower implements AutoCloseable {
         this.nodes = nodes;
         this.source = source;
         patience = new Patience(leastPatience.toMillis(), MOST_PATIENCE_MS);
-        Connection first = nodes.firstToAnswer(this::connect);
+        Connection first = source.box() == null ? nodes.firstToAnswer(node -> connect(node, "")) : connect(null, OPENING_PATIENCE);
         thread = Thread.ofPlatform().name("harbor-follower").daemon().start(() -> run(first));
     }
 
@@ -117,11 +125,7 @@ public final class Follower implements AutoCloseable {
         URI preferred = fresher.getNow(null);
         fresher = new CompletableFuture<>();
         try {
-            follow(nodes.soonestToAnswer(
-                    preferred,
-                    this::connect,
-                    HEAD_START,
-                    late -> late.reply.wire().close()));
+            follow(connect(preferred, HEAD_START));
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {
@@ -151,8 +155,16 @@ public final class Follower implements AutoCloseable {
         nodes.onFailure(connection.node);
     }
 
-    private Connection connect(URI node) throws IOException, InterruptedException {
-        Nodes.Endless reply = nodes.open(node, source.path(), OPENING_PATIENCE);
+    private Connection connect(@Nullable URI preferred, Duration headStart) throws IOException {
+        Bbox box = source.box();
+        Consumer<Connection> discard = late -> late.reply.wire().close();
+        return box == null || preferred != null
+                ? nodes.soonestToAnswer(preferred, node -> connect(node, ""), headStart, discard)
+                : nodes.soonestToShow(box, this::connect, headStart, discard);
+    }
+
+    private Connection connect(URI node, String options) throws IOException, InterruptedException {
+        Nodes.Endless reply = nodes.open(node, source.path() + options, OPENING_PATIENCE);
         try {
             Messages messages = source.read(reply.body());
             return new Connection(node, reply, messages, messages.next());

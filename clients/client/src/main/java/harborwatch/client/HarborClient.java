@@ -169,6 +169,17 @@ public final class HarborClient implements AutoCloseable {
                 node -> nodes.open(node, pathAndQuery, patience).body());
     }
 
+    /**
+     * Like {@link #open(String, Duration)}, for the bytes of a view, from the node that serves that area.
+     *
+     * @param options the rest of the query, as in {@code format=binary&coarse=true}
+     */
+    public InputStream openView(Bbox box, String options, Duration patience) throws IOException {
+        String path = "/v1/view?bbox=" + box.text() + (options.isEmpty() ? "" : "&" + options);
+        return nodes.soonestToShow(box, (node, more) -> nodes.open(node, path + more, patience), patience, late -> late.wire().close())
+                .body();
+    }
+
     /** Like {@link #get}. A node that fails to answer may have acted all the same. */
     public byte[] post(String path, byte[] body) throws IOException {
         return call("POST", path, BodyPublishers.ofByteArray(body));

@@ -1,5 +1,7 @@
 package harborwatch.client;
 
+import java.util.ArrayList;
+import harborwatch.model.Bbox;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -49,6 +51,22 @@ final class Nodes {
 
     interface Call<T> {
         T on(URI node) throws IOException, InterruptedException;
+    }
+
+    /** A call for a view. Its options are to be added to the query. */
+    interface ViewCall<T> {
+        T on(URI node, String options) throws IOException, InterruptedException;
+    }
+
+    private record Attempt<T>(URI node, Call<T> call) {}
+
+    /** A node that is well has left a view to another. */
+    private static final class DeclinedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DeclinedException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
     }
 
     /** An endless reply: its bytes as they come, and the same decoded. Closing the latter closes both. */
@@ -156,20 +174,49 @@ final class Nodes {
      */
     <T> T soonestToAnswer(@Nullable URI first, Call<T> call, Duration headStart, Consumer<T> discard)
             throws IOException {
+        return soonestOf(
+                failedLast().stream()
+                        .sorted(Comparator.comparing(node -> !node.equals(first)))
+                        .map(node -> new Attempt<>(node, call))
+                        .toList(),
+                headStart,
+                discard);
+    }
+
+    /** Like {@link #soonestToAnswer}, but begins with the {@link Homes} of a box, each of which may decline. */
+    <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Consumer<T> discard) throws IOException {
+        probeFailed();
+        Call<T> ifRoom = node -> {
+            try {
+                return call.on(node, Homes.IF_ROOM);
+            } catch (BusyException | RefusedException e) {
+                // 0.13.0 does not know the option. Any other refusal comes again without it.
+                throw new DeclinedException(e);
+            }
+        };
+        List<URI> all = failedLast();
+        List<URI> well = all.stream().filter(node -> !failed.containsKey(node)).toList();
+        var order = new ArrayList<Attempt<T>>();
+        if (well.size() > 1) {
+            Homes.of(box, well).forEach(node -> order.add(new Attempt<>(node, ifRoom)));
+        }
+        all.forEach(each -> order.add(new Attempt<>(each, node -> call.on(node, ""))));
+        return soonestOf(order, headStart, discard);
+    }
+
+    private <T> T soonestOf(List<Attempt<T>> order, Duration headStart, Consumer<T> discard) throws IOException {
         var isWanted = new AtomicBoolean(true);
-        List<URI> order = failedLast().stream()
-                .sorted(Comparator.comparing(node -> !node.equals(first)))
-                .toList();
         var failures = new LinkedHashMap<URI, IOException>();
+        int ended = 0;
         var asked = new IdentityHashMap<Future<T>, Integer>();
         var answers = new ExecutorCompletionService<T>(Thread::startVirtualThread);
         try {
-            while (failures.size() < order.size()) {
+            while (ended < order.size()) {
                 if (asked.size() < order.size()) {
                     int next = asked.size();
                     asked.put(
                             answers.submit(() -> {
-                                T answer = call.on(order.get(next));
+                                T answer = order.get(next).call.on(order.get(next).node);
                                 if (!isWanted.getAndSet(false)) {
                                     discard.accept(answer);
                                     throw new IOException("another node was quicker");
@@ -184,13 +231,17 @@ final class Nodes {
                 }
                 int place = Objects.requireNonNull(asked.get(answer));
                 if (answer.state() == Future.State.SUCCESS) {
-                    order.subList(0, place).forEach(this::onFailure);
-                    onSuccess(order.get(place));
+                    order.subList(0, place).stream()
+                            .map(Attempt::node)
+                            .filter(node -> !(failures.get(node) instanceof DeclinedException))
+                            .forEach(this::onFailure);
+                    onSuccess(order.get(place).node);
                     return answer.resultNow();
                 }
+                ended++;
                 switch (answer.exceptionNow()) {
                     case RefusedException e -> throw e;
-                    case IOException e -> failures.put(order.get(place), e);
+                    case IOException e -> failures.put(order.get(place).node, e);
                     case Throwable e -> throw new IllegalStateException(e);
                 }
             }

@@ -48,7 +48,10 @@ final class ReplyCheck {
         int status = reply.statusCode();
         Optional<String> error = nodesError(reply, body);
         if (error.isPresent()) {
-            boolean isFinal = status >= 400 && status < 500 && status != 408 && status != 429;
+            if (status == 429) {
+                return new BusyException(error.get());
+            }
+            boolean isFinal = status >= 400 && status < 500 && status != 408;
             return isFinal ? new RefusedException(status, error.get()) : new IOException(error.get());
         }
         return status == 413

@@ -57,6 +57,10 @@ paths:
           in: query
           description: Adds thinned and closed areas to the binary form. JSON always has them.
           schema: {type: boolean, default: false}
+        - name: if_room
+          in: query
+          description: A node that has many views already answers 429, so that the client can ask another.
+          schema: {type: boolean, default: false}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
         - name: compress
           in: query

@@ -1,5 +1,8 @@
 package harborwatch.api.picture;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.ArrayList;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Identity;
@@ -41,6 +44,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
     volatile boolean hasQuorum = true;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    private final BlockingQueue<CompletableFuture<Long>> barriers = new LinkedBlockingQueue<>();
     private final int tracks;
     private volatile @Nullable Commit last;
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
@@ -52,7 +56,7 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
                 this,
                 this,
                 new SoleNodeDirectory(new CellMap(9, 1), 1),
-                _ -> CompletableFuture.completedFuture(sequence() + 1),
+                _ -> barrier(),
                 identity -> identity == Identity.mmsi(1) ? new Name("", NAME, null) : null,
                 System::nanoTime,
                 System::currentTimeMillis);
@@ -110,6 +114,12 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
         thread.shutdownNow();
     }
 
+    private CompletableFuture<Long> barrier() {
+        var barrier = new CompletableFuture<Long>();
+        barriers.add(barrier);
+        return barrier;
+    }
+
     private long sequence() {
         Commit at = last;
         return at == null ? 0 : at.position().sequence();
@@ -120,6 +130,8 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
         if (!hasQuorum) {
             return;
         }
+        var passed = new ArrayList<CompletableFuture<Long>>();
+        barriers.drainTo(passed);
         long sequence = sequence() + 1;
         long now = System.currentTimeMillis();
         var rows = new TrackRows(tracks);
@@ -158,5 +170,6 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
         Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));
         last = commit;
         picture.onCommit(commit);
+        passed.forEach(barrier -> barrier.complete(sequence));
     }
 }

@@ -49,10 +49,10 @@ final class Audience implements AutoCloseable {
                 closers.push(client.view(box, accounts.newScreen(Officers.watchesWholeCoast(officer)))::close);
             } else {
                 // As the console asks at that scale. Releases before 0.11.0 ignore it.
-                String query = "bbox=" + box.text() + "&coarse=" + Officers.watchesWholeCoast(officer);
+                String options = "format=binary&unconfirmed=true&coarse=" + Officers.watchesWholeCoast(officer);
                 servedAtMs.add(new AtomicLong());
                 AtomicLong itsServedAtMs = servedAtMs.getLast();
-                Thread.startVirtualThread(() -> drain(client, query, itsServedAtMs));
+                Thread.startVirtualThread(() -> drain(client, box, options, itsServedAtMs));
             }
         }
     }
@@ -74,10 +74,10 @@ final class Audience implements AutoCloseable {
         return client;
     }
 
-    private void drain(HarborClient client, String query, AtomicLong itsServedAtMs) {
+    private void drain(HarborClient client, Bbox box, String options, AtomicLong itsServedAtMs) {
         byte[] buffer = new byte[1 << 14];
         while (!closed) {
-            try (InputStream view = client.open("/v1/view?format=binary&unconfirmed=true&" + query, PATIENCE)) {
+            try (InputStream view = client.openView(box, options, PATIENCE)) {
                 while (view.read(buffer) >= 0) {
                     itsServedAtMs.set(System.currentTimeMillis());
                 }
