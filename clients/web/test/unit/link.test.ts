@@ -16,9 +16,9 @@ function watching(health: Record<string, Health>, box?: Bbox, origin = Object.ke
       if (health[node] === 'dead') reject(new TypeError('Failed to fetch'));
       if (health[node] === 'refusing') reject(new Refusal(401, 'unknown token'));
       if (health[node] === 'full' && query.endsWith('if_room=true')) {
-reject(new Refusal(429, 'many views'));
-return;
-}
+        reject(new Refusal(429, 'many views'));
+        return;
+      }
       if (health[node] !== 'well' && health[node] !== 'waiting' && health[node] !== 'full') return;
       const start = (stream: ReadableStreamDefaultController<Uint8Array>) => {
         const end = (reason: unknown) => {

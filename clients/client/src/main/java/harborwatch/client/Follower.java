@@ -1,7 +1,5 @@
 package harborwatch.client;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Reads an endless reply on a thread of its own, and moves to another node when one fails, falls silent or lags. */
@@ -63,7 +63,8 @@ public final class Follower implements AutoCloseable {
         this.nodes = nodes;
         this.source = source;
         patience = new Patience(leastPatience.toMillis(), MOST_PATIENCE_MS);
-        Connection first = source.box() == null ? nodes.firstToAnswer(node -> connect(node, "")) : connect(null, OPENING_PATIENCE);
+        Connection first =
+                source.box() == null ? nodes.firstToAnswer(node -> connect(node, "")) : connect(null, OPENING_PATIENCE);
         thread = Thread.ofPlatform().name("harbor-follower").daemon().start(() -> run(first));
     }
 

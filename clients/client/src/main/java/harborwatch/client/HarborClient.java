@@ -176,7 +176,11 @@ public final class HarborClient implements AutoCloseable {
      */
     public InputStream openView(Bbox box, String options, Duration patience) throws IOException {
         String path = "/v1/view?bbox=" + box.text() + (options.isEmpty() ? "" : "&" + options);
-        return nodes.soonestToShow(box, (node, more) -> nodes.open(node, path + more, patience), patience, late -> late.wire().close())
+        return nodes.soonestToShow(
+                        box,
+                        (node, more) -> nodes.open(node, path + more, patience),
+                        patience,
+                        late -> late.wire().close())
                 .body();
     }
 

@@ -23,7 +23,8 @@ final class Homes {
     static List<URI> of(Bbox box, List<URI> nodes) {
         String area = areaOf(box);
         return nodes.stream()
-                .sorted(Comparator.comparingInt(node -> HashCommon.murmurHash3((area + node.getAuthority()).hashCode())))
+                .sorted(Comparator.comparingInt(
+                        node -> HashCommon.murmurHash3((area + node.getAuthority()).hashCode())))
                 .limit(MOST)
                 .toList();
     }

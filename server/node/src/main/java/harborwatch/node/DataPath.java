@@ -79,7 +79,8 @@ record DataPath(
                 System::nanoTime,
                 gossip.clock()::bestEstimateMs,
                 SpareTime::waitedNanos,
-                AwakeTime.ofProcess()::nowMs);
+                AwakeTime.ofProcess()::nowMs,
+                ThisProcess::usedMs);
         var picture = new Picture(context, thread("updates"), thread("views"));
         var alerts = new AlertPicture(context, thread("alerts"));
         Executor later = CompletableFuture.delayedExecutor(Picture.NEW_NAME_MS, TimeUnit.MILLISECONDS);

@@ -12,16 +12,19 @@ final class ThisProcess {
     /** A few of a scheduler's slices. */
     private static final long TIMED_TASK_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
     private ThisProcess() {}
 
     static Starvation.Gauges gauges(LongSupplier workersWaitedMs) {
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        int cores = Runtime.getRuntime().availableProcessors();
-        return new Starvation.Gauges(
-                Timers::monotonicMs,
-                workersWaitedMs,
-                () -> TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()) / cores,
-                ThisProcess::stretch);
+        return new Starvation.Gauges(Timers::monotonicMs, workersWaitedMs, ThisProcess::usedMs, ThisProcess::stretch);
+    }
+
+    /** Its CPU time, divided by its cores. */
+    static long usedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(SYSTEM.getProcessCpuTime()) / CORES;
     }
 
     private static double stretch() {

@@ -45,7 +45,9 @@ class AreaViewTest {
             var screen = new Screen(node, new ViewQuery(anySquare(random), true, random.nextBoolean()));
             screens.add(screen);
             cluster.run(random.nextInt(200, 700));
-            screen.shown().forEach((id, version) -> assertThat(version).isGreaterThanOrEqualTo(committed.getOrDefault(id, 0L)));
+            screen.shown()
+                    .forEach((id, version) ->
+                            assertThat(version).isGreaterThanOrEqualTo(committed.getOrDefault(id, 0L)));
             if (screens.size() > 2) {
                 screens.remove(random.nextInt(screens.size())).connection.close();
             }

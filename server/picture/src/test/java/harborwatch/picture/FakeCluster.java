@@ -1,6 +1,5 @@
 package harborwatch.picture;
 
-import java.util.function.Function;
 import harborwatch.model.CellMap;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,7 +227,8 @@ final class FakeCluster implements Directory {
 
         @Override
         public <T> CompletableFuture<T> examine(int shard, Function<ShardSnapshot, T> work) {
-            return snapshot(shard).thenApplyAsync(work, snapshotTakesMs == 0 ? Runnable::run : task -> after(snapshotTakesMs, task));
+            return snapshot(shard)
+                    .thenApplyAsync(work, snapshotTakesMs == 0 ? Runnable::run : task -> after(snapshotTakesMs, task));
         }
 
         @Override

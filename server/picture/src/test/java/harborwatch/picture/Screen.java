@@ -1,9 +1,9 @@
 package harborwatch.picture;
 
-import harborwatch.model.Bbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader;
 import harborwatch.picture.view.Layer;

@@ -264,7 +264,10 @@ final class CommitRecord {
                     rows.version(row));
             checkOwner(commit, id);
             if (known != TrackTable.ABSENT
-                    && (((rows.latE7(row) ^ tracks.rows().latE7(known)) | (rows.lonE7(row) ^ tracks.rows().lonE7(known))) & -Officer.SQUARE_E7) != 0) {
+                    && (((rows.latE7(row) ^ tracks.rows().latE7(known))
+                                            | (rows.lonE7(row) ^ tracks.rows().lonE7(known)))
+                                    & -Officer.SQUARE_E7)
+                            != 0) {
                 lastVersionInNewSquare.put(id, rows.version(row));
             }
             tracks.put(rows, row);

@@ -52,7 +52,8 @@ final class Officer {
         for (int row = 0; row < earlier.size(); row++) {
             long id = earlier.id(row);
             if (cluster.record.version(id) == earlier.version(row)) {
-                long expected = earlier.status(row) == Status.LIVE && isIn(box, earlier, row) ? earlier.version(row) : -1;
+                long expected =
+                        earlier.status(row) == Status.LIVE && isIn(box, earlier, row) ? earlier.version(row) : -1;
                 long shown = onScreen.getOrDefault(id, -1L);
                 require(shown == expected, Promise.RECOVERS, "a view has track %x at %d, not %d", id, shown, expected);
             }
@@ -125,13 +126,15 @@ final class Officer {
         long version = rows.version(row);
         long seen = seenByAnyone().getOrDefault(id, 0L);
         cluster.anyHost().run(process -> {
-            var _ = process.picture.fate(id).thenAccept(fate -> cluster.scheduler.after(0, () -> {
-                TrackList own = fate.own();
-                boolean isRight = own.size() > 0
-                        ? own.rows().version(0) >= seen
-                        : !own.missingShards().isEmpty() || !cluster.record.isLiveSince(id, version);
-                require(isRight, Promise.FRESH_READS, "track %x was looked up, and was old or missing", id);
-            }));
+            var _ = process.picture
+                    .fate(id)
+                    .thenAccept(fate -> cluster.scheduler.after(0, () -> {
+                        TrackList own = fate.own();
+                        boolean isRight = own.size() > 0
+                                ? own.rows().version(0) >= seen
+                                : !own.missingShards().isEmpty() || !cluster.record.isLiveSince(id, version);
+                        require(isRight, Promise.FRESH_READS, "track %x was looked up, and was old or missing", id);
+                    }));
         });
     }
 

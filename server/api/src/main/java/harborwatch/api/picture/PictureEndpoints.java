@@ -1,6 +1,5 @@
 package harborwatch.api.picture;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.primitives.Longs;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -23,11 +22,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The update stream, views and the current tracks. */
 public final class PictureEndpoints implements Endpoints {
     /** Above this, frames thin out so much that another node had better mirror the area too. One thread makes them all. */
-    private static final int ROOM_FOR_VIEWS = 160 * Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int ROOM_FOR_VIEWS =
+            160 * Math.min(4, Runtime.getRuntime().availableProcessors());
 
     private final Picture picture;
     private final AtomicInteger openViews = new AtomicInteger();

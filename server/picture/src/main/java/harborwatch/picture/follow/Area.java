@@ -43,7 +43,8 @@ public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
             isWorld = area.covers(WORLD);
             first = area.squares.isEmpty() ? 0 : area.squares.span().lowerEndpoint();
             if (!isWorld) {
-                area.squares.asDescendingSetOfRanges()
+                area.squares
+                        .asDescendingSetOfRanges()
                         .forEach(run -> squares.set(run.lowerEndpoint() - first, run.upperEndpoint() - first));
             }
         }

@@ -1,9 +1,9 @@
 package harborwatch.picture.follow;
 
-import org.jspecify.annotations.Nullable;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node's picture asks another's about a shard.
@@ -43,6 +43,10 @@ record Question(Type type, int shard, long after, @Nullable Area area) {
 
     static Question decode(ByteBuffer bytes) {
         var in = new ByteReader(bytes).expectVersion("a question about the picture", VERSION);
-        return new Question(Type.values()[in.getByte()], in.getVarintAsInt(), in.getLong(), in.remaining() > 0 ? Area.read(in) : null);
+        return new Question(
+                Type.values()[in.getByte()],
+                in.getVarintAsInt(),
+                in.getLong(),
+                in.remaining() > 0 ? Area.read(in) : null);
     }
 }

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
  * @param wallTimeMs this node's idea of the time, which no answer's correctness rests on
  * @param waitedNanos a clock that runs only while the calling thread does not
  * @param awakeMs a clock that stands still while the whole process does
+ * @param usedMs the process's CPU time, divided by its cores
  */
 public record PictureContext(
         LocalShards local,
@@ -25,7 +26,8 @@ public record PictureContext(
         LongSupplier nanoTime,
         LongSupplier wallTimeMs,
         LongSupplier waitedNanos,
-        LongSupplier awakeMs) {
+        LongSupplier awakeMs,
+        LongSupplier usedMs) {
     /** For a thread that never waits for a core, in a process that never pauses. */
     public PictureContext(
             LocalShards local,
@@ -44,6 +46,7 @@ public record PictureContext(
                 nanoTime,
                 wallTimeMs,
                 () -> 0,
-                () -> nanoTime.getAsLong() / 1_000_000);
+                () -> nanoTime.getAsLong() / 1_000_000,
+                () -> 0);
     }
 }

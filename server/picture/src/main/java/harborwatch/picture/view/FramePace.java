@@ -1,11 +1,12 @@
 package harborwatch.picture.view;
 
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
  * When frames are due. Workers cut their records on a common beat of the cluster's clock, and a frame follows as soon as
- * those of its beat are in. Frames thin out if making them takes much of the time, or if the thread has to wait for a
- * core, so on a node that is short of CPU they give way before its other work suffers.
+ * those of its beat are in. A node sends only so many frames a second, and fewer as its spare CPU runs out, so that what they cost
+ * does not grow to fill it. They also thin out if making them takes much of the time, or if the thread has to wait for a core.
  */
 final class FramePace {
     private static final long BEAT_MS = 25;
@@ -17,6 +18,12 @@ final class FramePace {
     /** A shard whose last commit is older than this has no work, or no worker. */
     private static final long BUSY_WITHIN_MS = 2 * BEAT_MS + EARLY_MS;
 
+    /** To all screens together. Each costs about 20 µs whatever it holds, so this is a tenth of a core. */
+    private static final int MOST_FRAMES_A_SECOND = 5_000;
+    /** With less of the node's CPU to spare, that number falls in step. */
+    private static final double AMPLE_SPARE_SHARE = 0.5;
+
+    private static final long USAGE_OVER_MS = 500;
     private static final int TIME_OVER_COST = 3;
     private static final int TIME_OVER_WAIT = 20;
     private static final long SHORTEST_FOR_LARGE_MS = 125;
@@ -25,6 +32,10 @@ final class FramePace {
     private static final long FOR_LARGE_JSON_MS = 1_000;
 
     private double wantedMs;
+    private double affordableMs;
+    private double spareShare = 1;
+    private long usageAtMs = Long.MIN_VALUE / 2;
+    private long usedMs;
     /** By the cluster's clock. */
     private long beatMs;
 
@@ -60,6 +71,17 @@ final class FramePace {
         return isDue;
     }
 
+    /** @param cpuMs the process's CPU time, divided by its cores */
+    void share(int screens, long nowMs, LongSupplier cpuMs) {
+        if (nowMs - usageAtMs >= USAGE_OVER_MS) {
+            long used = cpuMs.getAsLong();
+            spareShare = 1 - (double) (used - usedMs) / (nowMs - usageAtMs);
+            usedMs = used;
+            usageAtMs = nowMs;
+        }
+        affordableMs = 1e3 * screens / (MOST_FRAMES_A_SECOND * Math.clamp(spareShare / AMPLE_SPARE_SHARE, 0.1, 1));
+    }
+
     /** One long frame is a pause of the process, and counts for no more than a slow one. */
     void onFrame(long clusterTimeMs, double tookMs, double waitedMs) {
         double forThisFrameMs = Math.max(TIME_OVER_COST * tookMs, TIME_OVER_WAIT * waitedMs);
@@ -70,6 +92,6 @@ final class FramePace {
     }
 
     private long intervalMs() {
-        return Math.clamp(Math.round(wantedMs / BEAT_MS) * BEAT_MS, BEAT_MS, LONGEST_MS);
+        return Math.clamp(Math.round(Math.max(wantedMs, affordableMs) / BEAT_MS) * BEAT_MS, BEAT_MS, LONGEST_MS);
     }
 }

@@ -1,12 +1,8 @@
 package harborwatch.picture.view;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
+import harborwatch.picture.follow.Area;
 import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.CommitReader;
 import harborwatch.picture.follow.Feeds;
@@ -14,7 +10,11 @@ import harborwatch.picture.follow.Tail;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -256,7 +256,8 @@ final class Mirror {
         state.complete = state.complete.with(part);
         state.isWantedElsewhere = false;
         state.failedLoads = 0;
-        state.reader = sequence == state.sequence ? reader : new CommitReader(feeds, reader.shard(), snapshot.position());
+        state.reader =
+                sequence == state.sequence ? reader : new CommitReader(feeds, reader.shard(), snapshot.position());
         return state.reader;
     }
 

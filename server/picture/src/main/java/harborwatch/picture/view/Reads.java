@@ -91,7 +91,11 @@ public final class Reads {
         var result = new CompletableFuture<TrackList>();
         var search = new Search<>(
                 new Locator.Sought(text, 0, limit),
-                scope -> copy(entriesOf(scope).stream().filter(entry -> entry.tile.rows.isOnScreen(entry.slot)).toList(), scope),
+                scope -> copy(
+                        entriesOf(scope).stream()
+                                .filter(entry -> entry.tile.rows.isOnScreen(entry.slot))
+                                .toList(),
+                        scope),
                 result);
         mirror.feeds().loop().post(() -> enquire(search, MOST_ENQUIRIES));
         return result;
@@ -99,12 +103,12 @@ public final class Reads {
 
     public CompletableFuture<Fate> fate(long id) {
         var result = new CompletableFuture<Fate>();
-        var search = new Search<>(
-                new Locator.Sought("", id, MOST_TRACKS_IN_A_FATE), scope -> fate(id, scope), result);
+        var search = new Search<>(new Locator.Sought("", id, MOST_TRACKS_IN_A_FATE), scope -> fate(id, scope), result);
         mirror.feeds().loop().post(() -> {
             // An officer mostly asks about a track on the screen. If that is still there, no other shard need be asked.
             Set<Long> own = Set.of(id);
-            Predicate<Scope> isFound = scope -> !scope.isConfirmed() || !entriesOf(scope).isEmpty();
+            Predicate<Scope> isFound =
+                    scope -> !scope.isConfirmed() || !entriesOf(scope).isEmpty();
             follow(search, new Scope(mirror, own, mirror.shardsOf(own), List.of()), isFound, MOST_ENQUIRIES);
         });
         return result;
@@ -184,12 +188,14 @@ public final class Reads {
         }
         var found = new Whereabouts(mirror.feeds().loop(), locator, search.sought);
         enquiries.add(new Enquiry(found, search.result, () -> {
-            if (found.silent().size() == mirror.feeds().loop().context().directory().shardCount()) {
+            if (found.silent().size()
+                    == mirror.feeds().loop().context().directory().shardCount()) {
                 search.result.completeExceptionally(PictureException.unconfirmed(found.silent()));
                 return;
             }
             Set<Long> tracks = found.tracks();
-            Predicate<Scope> hasAll = scope -> !scope.isConfirmed() || tracks.stream().allMatch(this::isAccountedFor);
+            Predicate<Scope> hasAll =
+                    scope -> !scope.isConfirmed() || tracks.stream().allMatch(this::isAccountedFor);
             follow(search, new Scope(mirror, tracks, found.holders(), found.silent()), hasAll, attempts - 1);
         }));
     }

@@ -1,14 +1,14 @@
 package harborwatch.picture.view;
 
-import java.util.Collection;
-import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
+import harborwatch.picture.follow.Area;
 import harborwatch.picture.follow.Barriers;
 import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -78,7 +78,9 @@ final class Scope {
             return;
         }
         startAgainAfterALoad(nowMs);
-        long unloaded = unconfirmed.stream().filter(shard -> mirror.sequence(shard, area) == 0).count();
+        long unloaded = unconfirmed.stream()
+                .filter(shard -> mirror.sequence(shard, area) == 0)
+                .count();
         if (unloaded == 0 || nowMs - cameAtMs > LOAD_PATIENCE_MS) {
             confirm();
         }
@@ -123,7 +125,10 @@ final class Scope {
     }
 
     List<Integer> unconfirmed() {
-        return Stream.concat(unconfirmed.stream(), silent.stream()).distinct().sorted().toList();
+        return Stream.concat(unconfirmed.stream(), silent.stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** A released track may have a newer version in the shard that it was sent to, which publishes it on arrival. */
@@ -180,7 +185,8 @@ final class Scope {
         if (isOverdue(nowMs)) {
             return;
         }
-        int loadsNow = shards.stream().mapToInt(shard -> mirror.loads(shard, area)).sum();
+        int loadsNow =
+                shards.stream().mapToInt(shard -> mirror.loads(shard, area)).sum();
         if (loadsNow != loads) {
             loads = loadsNow;
             barriers = null;

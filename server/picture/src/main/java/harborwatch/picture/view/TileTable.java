@@ -1,18 +1,18 @@
 package harborwatch.picture.view;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import harborwatch.picture.follow.Area;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.picture.follow.Area;
 import harborwatch.picture.view.Tombstones.Tombstone;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.ShardCounters;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -87,7 +87,8 @@ final class TileTable {
         area = next;
         lookup = next.lookup();
         if (shrinks) {
-            matching(entry -> !lookup.has(entry.tile.rows, entry.slot)).forEach(entry -> leave(entry, entry.tile.rows, entry.slot));
+            matching(entry -> !lookup.has(entry.tile.rows, entry.slot))
+                    .forEach(entry -> leave(entry, entry.tile.rows, entry.slot));
         }
     }
 
@@ -206,7 +207,8 @@ final class TileTable {
     void load(ShardSnapshot snapshot) {
         var present = new LongOpenHashSet(idsOf(snapshot.tracks()));
         snapshot.inTransit().forEach(transfer -> present.addAll(LongList.of(idsOf(transfer.tracks()))));
-        matching(entry -> entry.shard == snapshot.shard() && !present.contains(entry.id)).forEach(this::lose);
+        matching(entry -> entry.shard == snapshot.shard() && !present.contains(entry.id))
+                .forEach(this::lose);
         fill(snapshot, area);
     }
 

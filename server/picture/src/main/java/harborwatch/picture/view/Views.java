@@ -113,6 +113,7 @@ public final class Views {
         }
         large.forEach(viewer -> viewer.onFrame(frame, viewer.query().binary() ? isForLargeBinary : isForLargeJson));
         starting.forEach(viewer -> viewer.onFrame(frame, false));
+        pace.share(started.size(), nowMs, context.usedMs());
         pace.onFrame(
                 clusterTimeMs,
                 (context.nanoTime().getAsLong() - fromNanos) / 1e6,

@@ -15,6 +15,7 @@ final class Whereabouts {
     private static final int ROUNDS = 2;
     /** Longer than an election. */
     private static final long PATIENCE_MS = 2_000;
+
     private static final long RETRY_MS = 25;
 
     private final Loop loop;
@@ -73,7 +74,10 @@ final class Whereabouts {
     /** Those that had one of the {@link #tracks}. */
     List<Integer> holders() {
         Set<Long> tracks = tracks();
-        return hits.stream().filter(hit -> tracks.contains(hit.track())).map(Hit::shard).toList();
+        return hits.stream()
+                .filter(hit -> tracks.contains(hit.track()))
+                .map(Hit::shard)
+                .toList();
     }
 
     /** Those that did not say. */

@@ -13,6 +13,15 @@ class FramePaceTest {
     }
 
     @Test
+    void manyScreensShareANodesFramesAndGetFewerAsItsCpuRunsOut() {
+        assertThat(framesToEachOf(100, 0.3)).isEqualTo(40);
+        assertThat(framesToEachOf(500, 0.3)).isEqualTo(10);
+        assertThat(framesToEachOf(100, 0.9)).isEqualTo(10);
+        assertThat(framesToEachOf(500, 0.9)).isEqualTo(4);
+        assertThat(framesToEachOf(10, 1.0)).isEqualTo(40);
+    }
+
+    @Test
     void aFrameWaitsForTheCommitsOfItsBeatButNotForLong() {
         var pace = new FramePace();
         pace.onFrame(1_035, 1, 0);
@@ -35,6 +44,20 @@ class FramePaceTest {
         pace.onFrame(1_010, 1, 0);
         assertThat(pace.isDue(1_020, LongStream.empty())).isFalse();
         assertThat(pace.isDue(1_025, LongStream.empty())).isTrue();
+    }
+
+    private static int framesToEachOf(int screens, double usedShare) {
+        var pace = new FramePace();
+        int frames = 0;
+        for (long now = 0; now < 10_000; now += 25) {
+            long usedMs = Math.round(now * usedShare);
+            if (pace.isDue(now, LongStream.empty())) {
+                pace.share(screens, now, () -> usedMs);
+                pace.onFrame(now, 0, 0);
+                frames += now >= 9_000 ? 1 : 0;
+            }
+        }
+        return frames;
     }
 
     /** A frame's work grows with the time that it covers, so a rule on its cost alone would run away. */

@@ -1,6 +1,5 @@
 package harborwatch.picture.view;
 
-import harborwatch.picture.follow.Area;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
@@ -11,6 +10,7 @@ import harborwatch.model.Names;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.picture.follow.Area;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
