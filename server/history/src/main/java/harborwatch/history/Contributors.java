@@ -31,11 +31,15 @@ final class Contributors {
     private final List<String> names = new ArrayList<>();
     private final Map<String, Integer> numbers = new HashMap<>();
     private final Int2ObjectOpenHashMap<LongArrayList> further = new Int2ObjectOpenHashMap<>();
-    private long[] entries = new long[0];
+    private long[] entries;
     private long startTime;
 
     /** By group of slots: reports that are not yet counted, each with its slot in the group added to its count. */
     private LongArrayList[] waiting = {};
+
+    Contributors(int expectedSlots) {
+        entries = new long[expectedSlots * SENSORS_PER_SLOT];
+    }
 
     /** Stands for some reports of a sensor. */
     long entry(String sensor, int reports, long logTime) {

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One minute of event time on one shard, while it is still in memory: each track's newest update, and its points,
@@ -50,17 +51,17 @@ final class Minute {
     /** Minutes since 1970. */
     final long number;
 
-    final Contributors contributors = new Contributors();
+    final Contributors contributors;
 
     final FormerIdentities formerIdentities = new FormerIdentities();
 
     private final MinutePhases phases = new MinutePhases();
     private final int shard;
-    private final TrackTable newest = new TrackTable();
-    private final IntArrayList slots = new IntArrayList();
+    private final TrackTable newest;
+    private final IntArrayList slots;
     // For each point: the track's point before it, then the fields of a Point with the time as an offset.
     // That of a revision has its bits inverted.
-    private final IntArrayList points = new IntArrayList();
+    private final IntArrayList points;
 
     // For a summary: the slots that have changed, and where the new points begin.
     private final BitSet changed = new BitSet();
@@ -85,9 +86,15 @@ final class Minute {
             long[] latsE7,
             long[] lonsE7) {}
 
-    Minute(int shard, long number) {
+    /** It has room for a little more than the one before, since each array that it outgrew would have been promoted. */
+    Minute(int shard, long number, @Nullable Minute before) {
         this.shard = shard;
         this.number = number;
+        int tracks = before == null ? 0 : before.rows().size() * 9 / 8;
+        newest = new TrackTable(new TrackRows(tracks));
+        contributors = new Contributors(tracks);
+        slots = new IntArrayList(tracks * EMPTY_SLOT.length);
+        points = new IntArrayList(before == null ? 0 : before.points.size() * 5 / 4);
     }
 
     static long of(long time) {
@@ -457,7 +464,7 @@ final class Minute {
     }
 
     static Minute read(int shard, ByteReader in) {
-        var minute = new Minute(shard, in.getLong());
+        var minute = new Minute(shard, in.getLong(), null);
         TrackRows rows = TrackRows.read(in);
         for (int row = 0; row < rows.size(); row++) {
             minute.newest.put(rows, row);

@@ -87,7 +87,7 @@ final class OldFormats {
         }
         int points = in.getCount();
         in.copyTo(out.putVarint(points), points * Integer.BYTES);
-        var contributors = new Contributors();
+        var contributors = new Contributors(0);
         var formerIdentities = new FormerIdentities();
         var phases = new MinutePhases();
         if (version > 1) {

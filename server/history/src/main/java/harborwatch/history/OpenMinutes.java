@@ -154,7 +154,7 @@ final class OpenMinutes implements Backlog.Table {
     }
 
     private Minute minute(long number) {
-        Minute minute = minutes.computeIfAbsent(number, _ -> new Minute(shard, number));
+        Minute minute = minutes.computeIfAbsent(number, _ -> new Minute(shard, number, minutes.get(number - 1)));
         if (unsummarised != null && unsummarised.add(minute)) {
             minute.forgetChanges();
         }

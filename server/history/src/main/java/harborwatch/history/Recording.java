@@ -6,11 +6,13 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Turns;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,9 @@ final class Recording {
     private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
     private final AtomicInteger runsWaiting = new AtomicInteger();
     private volatile @Nullable Throwable failure;
-    private int stateBytes;
+
+    /** Null while a checkpoint has it. */
+    private final AtomicReference<@Nullable ByteWriter> spareState = new AtomicReference<>();
 
     // The replica's thread changes these.
     private final Turns turns = new Turns(0.5);
@@ -80,7 +84,7 @@ final class Recording {
             runSteps();
         } else if (summaries != null && (endsTurn || endsMinute)) {
             steps.add(unrecorded::flush);
-            if (endsTurn && turns.isSummaryDue()) {
+            if (endsTurn && turns.completesSummary(Turns.MOST_ROWS_A_SUMMARY)) {
                 steps.add(() -> summaries.accept(open.takeSummary()));
             }
             runStepsSoon();
@@ -98,16 +102,17 @@ final class Recording {
 
     /** Writes the open minutes as of the commits so far, on any thread. */
     Consumer<ByteWriter> capture() {
-        var state = new ByteWriter();
+        ByteWriter state = Objects.requireNonNullElseGet(spareState.getAndSet(null), ByteWriter::new);
         steps.add(() -> {
             unrecorded.flush();
-            state.room(stateBytes + stateBytes / 8);
+            state.clear();
             open.write(state);
-            stateBytes = state.size();
         });
         return out -> {
             runSteps();
             out.putBytes(state.view());
+            // What a storm needed is given back.
+            spareState.set(state.size() > state.room(0).length / 8 ? state : null);
         };
     }
 

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 
-final class MemoryStore implements KeyValueStore {
+public final class MemoryStore implements KeyValueStore {
     final NavigableMap<byte[], byte[]> entries = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
     volatile boolean isDamaged;

@@ -87,8 +87,12 @@ public final class PackedRows {
     }
 
     public TrackRows unpackWithTrackerStates() {
-        TrackRows rows = unpackInto(new TrackRows(0));
-        details.readTrackerStates(rows, everyRow(size), 0);
+        return unpackWithTrackerStates(new TrackRows(0));
+    }
+
+    /** Replaces a table's rows by these, and returns it. */
+    public TrackRows unpackWithTrackerStates(TrackRows rows) {
+        details.readTrackerStates(unpackInto(rows), everyRow(size), 0);
         return rows;
     }
 

@@ -7,8 +7,20 @@ import java.util.function.LongConsumer;
 public final class TrackTable {
     public static final int ABSENT = Slots.ABSENT;
 
-    private final TrackRows rows = new TrackRows();
+    private final TrackRows rows;
     private final Slots rowById = new Slots();
+
+    public TrackTable() {
+        this(new TrackRows());
+    }
+
+    /** Takes over the rows of another table. */
+    public TrackTable(TrackRows rows) {
+        this.rows = rows;
+        for (int row = 0; row < rows.size(); row++) {
+            rowById.add(rows.id(row));
+        }
+    }
 
     /** The table itself, not a copy. A removal moves rows. */
     public TrackRows rows() {

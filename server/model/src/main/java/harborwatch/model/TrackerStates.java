@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tracker states and notes of {@link TrackRows}. Tracker states are replaced all the time, so they lie in one array, where they give the
- * collector no work. Notes are immutable and shared. A table that has neither pays nothing.
+ * collector no work. The room that one leaves is taken by the next of about its length. Notes are immutable and shared. A table that has neither pays nothing.
  */
 final class TrackerStates {
+    private static final int GRAIN = 8;
+    private static final int MOST_GRAINS_REUSED = 255;
     private static final long[] NO_PLACES = {};
     private static final byte[] NO_BYTES = {};
     private static final byte[][] NO_NOTES = {};
@@ -17,6 +19,13 @@ final class TrackerStates {
 
     private byte[] bytes = NO_BYTES;
     private int used;
+
+    /** If so, the array is that of the record or checkpoint which was read, and is copied before any change. */
+    private boolean isBorrowed;
+
+    /** By the grains that it has: the start plus one of some free room, which begins with the same for the next. */
+    private int @Nullable [] freeRoom;
+
     private byte[] @Nullable [] notes = NO_NOTES;
 
     boolean has(int row) {
@@ -32,13 +41,14 @@ final class TrackerStates {
     }
 
     void set(int row, byte[] source, int from, int length) {
-        if (row >= places.length) {
-            places = Arrays.copyOf(places, Math.max(16, 2 * row));
+        makePlace(row);
+        if (isBorrowed) {
+            compact(0);
         }
         int start = start(row);
-        if (length > length(row)) {
-            places[row] = 0;
-            start = claim(length);
+        if (grains(length) != grains(length(row))) {
+            free(row);
+            start = claim(grains(length));
         }
         System.arraycopy(source, from, bytes, start, length);
         places[row] = TrackRows.pair(start, length);
@@ -75,7 +85,7 @@ final class TrackerStates {
 
     void forget(int row) {
         if (row < places.length) {
-            places[row] = 0;
+            free(row);
         }
         if (notes(row) != null) {
             notes[row] = null;
@@ -86,12 +96,16 @@ final class TrackerStates {
         Arrays.fill(places, 0, Math.min(rows, places.length), 0);
         Arrays.fill(notes, 0, Math.min(rows, notes.length), null);
         used = 0;
+        bytes = isBorrowed ? NO_BYTES : bytes;
+        isBorrowed = false;
+        freeRoom = null;
     }
 
     TrackerStates copy(int rows) {
         var copy = new TrackerStates();
         copy.places = Arrays.copyOf(places, Math.min(rows, places.length));
-        copy.bytes = Arrays.copyOf(bytes, used);
+        copy.bytes = isBorrowed ? bytes : Arrays.copyOf(bytes, used);
+        copy.isBorrowed = isBorrowed;
         copy.used = used;
         copy.notes = Arrays.copyOf(notes, Math.min(rows, notes.length));
         return copy;
@@ -121,14 +135,18 @@ final class TrackerStates {
         }
     }
 
-    /** Reads those of the rows whose bits are set, from {@code firstWord} on. */
+    /** Into an empty table, reads those of the rows whose bits are set, from {@code firstWord} on. Their bytes are not copied. */
     void read(ByteReader trackerStates, ByteReader changedNotes, long[] wanted, int firstWord) {
+        bytes = trackerStates.array();
+        used = trackerStates.remaining();
+        isBorrowed = true;
         for (int word = 0; trackerStates.remaining() > 0; word++) {
+            makePlace((word + 1) * Long.SIZE - 1);
             for (long left = trackerStates.getLong(); left != 0; left &= left - 1) {
                 int length = trackerStates.getCount();
                 int from = trackerStates.skip(length);
                 if ((wanted[firstWord + word] & Long.lowestOneBit(left)) != 0) {
-                    set(word * Long.SIZE + Long.numberOfTrailingZeros(left), trackerStates.array(), from, length);
+                    places[word * Long.SIZE + Long.numberOfTrailingZeros(left)] = TrackRows.pair(from, length);
                 }
             }
         }
@@ -167,27 +185,54 @@ final class TrackerStates {
         return row < places.length ? (int) places[row] : 0;
     }
 
-    private int claim(int length) {
-        if (bytes.length - used < length) {
-            compact(length);
+    private void makePlace(int row) {
+        if (row >= places.length) {
+            places = Arrays.copyOf(places, Math.max(16, 2 * row));
         }
-        used += length;
-        return used - length;
+    }
+
+    private static int grains(int length) {
+        return (length + GRAIN - 1) / GRAIN;
+    }
+
+    private void free(int row) {
+        int grains = grains(length(row));
+        if (grains > 0 && grains <= MOST_GRAINS_REUSED && !isBorrowed) {
+            freeRoom = freeRoom == null ? new int[MOST_GRAINS_REUSED + 1] : freeRoom;
+            ByteWriter.putInt(bytes, start(row), freeRoom[grains]);
+            freeRoom[grains] = start(row) + 1;
+        }
+        places[row] = 0;
+    }
+
+    private int claim(int grains) {
+        if (freeRoom != null && grains <= MOST_GRAINS_REUSED && freeRoom[grains] != 0) {
+            int start = freeRoom[grains] - 1;
+            freeRoom[grains] = (int) ByteWriter.INTS.get(bytes, start);
+            return start;
+        }
+        if (bytes.length - used < grains * GRAIN) {
+            compact(grains * GRAIN);
+        }
+        used += grains * GRAIN;
+        return used - grains * GRAIN;
     }
 
     /** Into a new array, so that a tracker state can be copied from the old one meanwhile. */
     private void compact(int room) {
         long live = room;
         for (long place : places) {
-            live += (int) place;
+            live += (long) grains((int) place) * GRAIN;
         }
         byte[] old = bytes;
         bytes = new byte[Math.toIntExact(live * 3 / 2 + places.length + 256)];
         used = 0;
+        isBorrowed = false;
+        freeRoom = null;
         for (int row = 0; row < places.length; row++) {
             System.arraycopy(old, start(row), bytes, used, length(row));
             places[row] = has(row) ? TrackRows.pair(used, length(row)) : 0;
-            used += length(row);
+            used += grains(length(row)) * GRAIN;
         }
     }
 }

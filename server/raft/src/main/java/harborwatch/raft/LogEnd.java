@@ -9,6 +9,17 @@ public record LogEnd(long term, long index) {
         return term != other.term ? term < other.term : index < other.index;
     }
 
+    // Each step compares a few. A record's own goes through method handles, which the compiler does not inline so deep.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof LogEnd it && term == it.term && index == it.index;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(term) + Long.hashCode(index);
+    }
+
     LogEnd max(LogEnd other) {
         return isBefore(other) ? other : this;
     }

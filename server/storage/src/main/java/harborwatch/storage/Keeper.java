@@ -204,7 +204,7 @@ final class Keeper implements RunningLog.Owner {
             install(copy.orElseThrow(() -> new IOException(damage + "; no peer has a copy")));
         } else if (damage == null && disk.end().index() < delivery.lastIndex()) {
             // Damage has taken entries from the log that the machine still has.
-            folder.save(delivery.capture());
+            delivery.capture(folder::save);
         } else {
             Optional<Checkpoint> copy = runRaft(disk);
             if (copy.isPresent()) {
@@ -306,10 +306,11 @@ final class Keeper implements RunningLog.Owner {
             return;
         }
         try {
-            Checkpoint checkpoint = delivery.capture();
-            folder.save(checkpoint);
-            checkpoints.onWritten(checkpoint.state().remaining());
-            services.room().onCheckpoint(group, checkpoint.state().remaining());
+            delivery.capture(checkpoint -> {
+                folder.save(checkpoint);
+                checkpoints.onWritten(checkpoint.state().remaining());
+                services.room().onCheckpoint(group, checkpoint.state().remaining());
+            });
             checkpointFailure = "";
         } catch (IOException e) {
             services.driver().onDiskTrouble();

@@ -13,6 +13,7 @@ import harborwatch.storage.disk.ProgressMark;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.driver.Driver;
 import harborwatch.storage.driver.LogLinks;
+import harborwatch.storage.machine.StateBuffer;
 import harborwatch.stream.log.KeyValueStore;
 import harborwatch.stream.log.LogMachine;
 import harborwatch.stream.log.ReplicatedLog;
@@ -85,6 +86,7 @@ public final class LogServer implements Closeable {
                 new Driver(links, workers, room, listener::canServe),
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),
+                new StateBuffer(),
                 settings.retention,
                 listener,
                 (group, why) -> workers.execute(() -> stopOnceAllHaveCompared(group, why)));

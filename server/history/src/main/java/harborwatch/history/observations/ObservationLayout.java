@@ -56,10 +56,10 @@ public final class ObservationLayout implements Layout {
     /** On the replica's thread. What is due is as in {@link ObservationStore#expire}. */
     public static Inventory.Stock stockOf(ObservationStore store, long dueBefore, long dueAgeMs, ShardClock clock) {
         ObservationStore.View view = store.view();
-        long unfinished = Math.min(view.held().open().span().earliest(), clock.logTime() - Gaps.LATEST_MS);
+        long unfinished = Math.min(view.open().span().earliest(), clock.logTime() - Gaps.LATEST_MS);
         return new Inventory.Stock(
                 new ObservationLayout(),
-                view.held().stored().stream()
+                view.stored().stream()
                         .map(segment -> new Inventory.Item(
                                 segment.id(),
                                 new Period(

@@ -51,9 +51,8 @@ public final class ObservationScan {
             ObservationQuery further = query.with(query.tracks(), PAGES_AHEAD * query.limit());
             ahead = new ReadAhead(
                     query.after(),
-                    LongOpenHashSet.toSet(view.held().stored().stream().mapToLong(Segment::number)),
-                    new ObservationScan(view, further, blank.get())
-                            .run(view.held().stored()));
+                    LongOpenHashSet.toSet(view.stored().stream().mapToLong(Segment::number)),
+                    new ObservationScan(view, further, blank.get()).run(view.stored()));
             store.readAhead.put(query.fromTheStart(), ahead);
         }
         LongSet known = ahead.segments;

@@ -49,12 +49,14 @@ public final class ObservationStore {
             .build();
 
     private final SegmentShelf shelf;
-    // Oldest first. The list is replaced and the lanes only grow, so a reader needs no copy of either.
+    // Oldest first. The list is replaced, so a reader needs no copy of it.
     private List<Segment> stored = List.of();
     private long storedBytes;
     private long keptFrom;
     private Segment open = Segment.NONE;
+    // Two sets take turns, since new ones would live just long enough to be promoted. So readers copy what they need.
     private ByteWriter[] openLanes = Lanes.empty();
+    private ByteWriter[] earlierLanes = Lanes.empty();
 
     private Expired expired = Expired.NOTHING;
     private long completeFrom;
@@ -72,21 +74,27 @@ public final class ObservationStore {
     record Unwritten(long number, ByteBuffer[] lanes) {}
 
     /** What is kept at one moment. */
-    record View(SegmentShelf shelf, Holdings held, @Nullable Unwritten unwritten, long completeFrom) {
+    record View(
+            ObservationStore store,
+            List<Segment> stored,
+            Segment open,
+            int[] openLengths,
+            Expired expired,
+            long completeFrom) {
         List<Segment> segments() {
-            return Stream.concat(held.stored().stream(), Stream.of(held.open())).toList();
+            return Stream.concat(stored.stream(), Stream.of(open)).toList();
         }
 
         /** Null if the segment has expired meanwhile. */
         @Nullable
         ByteBuffer lane(Segment segment, int lane) {
-            if (segment.number() == held.open().number()) {
-                return held.openLanes()[lane];
+            boolean wasOpen = segment.number() == open.number();
+            if (wasOpen && openLengths[lane] == 0) {
+                return ByteBuffer.allocate(0);
             }
-            if (unwritten != null && segment.number() == unwritten.number()) {
-                return unwritten.lanes()[lane];
-            }
-            return shelf.lane(segment.number(), lane);
+            ByteBuffer bytes = store.copyIfInMemory(segment.number(), lane);
+            bytes = bytes == null ? store.shelf.lane(segment.number(), lane) : bytes;
+            return wasOpen && bytes != null ? bytes.slice(0, openLengths[lane]) : bytes;
         }
     }
 
@@ -104,9 +112,9 @@ public final class ObservationStore {
 
     public void add(SegmentPart part, Commit commit) {
         if (part.begins()) {
-            Holdings now = view().held();
-            if (!now.open().span().isEmpty()) {
-                store(now.open(), now.openLanes());
+            appendWaiting();
+            if (!open.span().isEmpty()) {
+                store(open, Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new));
             }
             begin(commit);
         }
@@ -196,7 +204,7 @@ public final class ObservationStore {
 
     /** Adds the size of each segment under its age: the time for which the shard has run since it was written. */
     public void addSizesTo(Map<Long, Long> bytesByAge) {
-        Holdings held = view().held();
+        View held = view();
         long now = runningMs;
         held.stored().forEach(segment -> bytesByAge.merge(now - segment.writtenAt(), segment.bytes(), Long::sum));
         bytesByAge.merge(0L, held.open().bytes(), Long::sum);
@@ -223,7 +231,7 @@ public final class ObservationStore {
     /** Writes the open segment as it is now, on any thread. */
     public Consumer<ByteWriter> capture() {
         writeLanes(Integer.MAX_VALUE);
-        return view().held()::write;
+        return holdings()::write;
     }
 
     /** A replay writes any later segments again. A store that has lost one of these is marked as damaged. */
@@ -254,8 +262,25 @@ public final class ObservationStore {
 
     synchronized View view() {
         appendWaiting();
-        ByteBuffer[] lanes = Arrays.stream(openLanes).map(ByteWriter::view).toArray(ByteBuffer[]::new);
-        return new View(shelf, new Holdings(stored, open, lanes, expired, keptFrom), unwritten, completeFrom);
+        int[] lengths = Arrays.stream(openLanes).mapToInt(ByteWriter::size).toArray();
+        return new View(this, stored, open, lengths, expired, completeFrom);
+    }
+
+    synchronized Holdings holdings() {
+        appendWaiting();
+        ByteBuffer[] lanes = Arrays.stream(openLanes)
+                .map(lane -> ByteBuffer.wrap(lane.toBytes()))
+                .toArray(ByteBuffer[]::new);
+        return new Holdings(stored, open, lanes, expired, keptFrom);
+    }
+
+    private synchronized @Nullable ByteBuffer copyIfInMemory(long segment, int lane) {
+        if (segment == open.number()) {
+            return ByteBuffer.wrap(openLanes[lane].toBytes());
+        }
+        return unwritten != null && segment == unwritten.number()
+                ? new ByteWriter(0).putBytes(unwritten.lanes()[lane]).view()
+                : null;
     }
 
     /** True if there were any. */
@@ -303,10 +328,8 @@ public final class ObservationStore {
         }
         for (int written = 0; nextLane < Lanes.COUNT && written < enoughBytes; nextLane++) {
             ByteBuffer lane = segment.lanes()[nextLane];
-            byte[] bytes = new byte[lane.remaining()];
-            lane.get(lane.position(), bytes);
-            shelf.putLane(segment.number(), nextLane, bytes);
-            written += Math.max(bytes.length, LEAST_BYTES_A_WRITE);
+            shelf.putLane(segment.number(), nextLane, lane);
+            written += Math.max(lane.remaining(), LEAST_BYTES_A_WRITE);
         }
         synchronized (this) {
             unwritten = nextLane == Lanes.COUNT ? null : segment;
@@ -320,9 +343,12 @@ public final class ObservationStore {
     private synchronized void begin(Commit commit) {
         if (!open.span().isEmpty()) {
             append(open);
+            ByteWriter[] free = earlierLanes;
+            earlierLanes = openLanes;
+            openLanes = free;
         }
         open = new Segment(numberBegunBy(commit), commit.logTime(), runningMs, Span.EMPTY, 0, 0);
-        Arrays.setAll(openLanes, lane -> new ByteWriter(openLanes[lane].size() * 9 / 8));
+        Arrays.stream(openLanes).forEach(ByteWriter::clear);
     }
 
     private void append(Segment segment) {

@@ -29,14 +29,14 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
     public static List<Listed> list(ObservationStore store) {
         ObservationStore.View view = store.view();
         var lengths = new ByteWriter();
-        Arrays.stream(view.held().openLanes()).forEach(lane -> lengths.putVarint(lane.remaining()));
+        Arrays.stream(view.openLengths()).forEach(lengths::putVarint);
         String open = Base64.getUrlEncoder().withoutPadding().encodeToString(lengths.toBytes());
         return view.segments().stream()
                 .filter(segment -> !segment.span().isEmpty())
                 .map(segment -> new Listed(
                         segment.number(),
                         segment.startedAt(),
-                        segment.equals(view.held().open()) ? open : WHOLE + segment.bytes(),
+                        segment.equals(view.open()) ? open : WHOLE + segment.bytes(),
                         segment.span()))
                 .toList();
     }
@@ -53,7 +53,7 @@ public record SegmentCopy(long startedAt, Span span, ByteBuffer[] lanes) {
                 .filter(each -> each.number() == number)
                 .findFirst()
                 .orElse(null);
-        if (segment == null && number < view.held().expired().below()) {
+        if (segment == null && number < view.expired().below()) {
             return null;
         }
         if (segment == null || (extent.startsWith(WHOLE) && !extent.equals(WHOLE + segment.bytes()))) {

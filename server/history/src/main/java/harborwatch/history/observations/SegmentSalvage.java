@@ -40,7 +40,7 @@ public final class SegmentSalvage {
 
     /** The store has been restored from a checkpoint, which covers all earlier commits. */
     public void onCheckpoint(ObservationStore restored) {
-        Holdings held = restored.view().held();
+        Holdings held = restored.holdings();
         if (held.open().number() != number) {
             endSegment();
         }

@@ -36,7 +36,7 @@ final class SegmentShelf {
         series.put(key(segment.number(), HEADER), header.toBytes());
     }
 
-    void putLane(long segment, int lane, byte[] bytes) {
+    void putLane(long segment, int lane, ByteBuffer bytes) {
         series.put(key(segment, lane), bytes);
     }
 

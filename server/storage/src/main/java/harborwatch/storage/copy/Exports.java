@@ -1,6 +1,5 @@
 package harborwatch.storage.copy;
 
-import harborwatch.storage.disk.Checkpoint;
 import harborwatch.storage.disk.DurableFiles;
 import harborwatch.storage.disk.ReplicaFolder;
 import harborwatch.storage.machine.Delivery;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -53,17 +53,18 @@ public final class Exports {
         if (delivery.lastIndex() < leastIndex) {
             throw new IOException("this replica has not reached entry " + leastIndex);
         }
-        Checkpoint checkpoint = delivery.capture();
         long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
         try {
-            folder.export(checkpoint, path(id));
-            last = new Export(id, checkpoint.end().index(), DurableFiles.list(path(id)));
+            delivery.capture(checkpoint -> {
+                folder.export(checkpoint, path(id));
+                last = new Export(id, checkpoint.end().index(), DurableFiles.list(path(id)));
+            });
         } catch (IOException e) {
             DurableFiles.delete(path(id));
             throw e;
         }
         lastMadeNs = System.nanoTime();
-        exports.put(id, last);
+        exports.put(id, Objects.requireNonNull(last));
         lastUsedNs.put(id, lastMadeNs);
         return last;
     }

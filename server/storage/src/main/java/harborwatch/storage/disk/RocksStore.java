@@ -290,7 +290,7 @@ public final class RocksStore implements KeyValueStore, Closeable {
 
     @Override
     public void put(byte[] key, byte[] value) {
-        put(GENERAL, key, value);
+        put(GENERAL, key, ByteBuffer.wrap(value));
     }
 
     @Override
@@ -306,9 +306,10 @@ public final class RocksStore implements KeyValueStore, Closeable {
         });
     }
 
-    private void put(int family, byte[] key, byte[] value) {
+    private void put(int family, byte[] key, ByteBuffer value) {
         write(db -> {
-            db.put(families.get(family), UNLOGGED, key, value);
+            int from = value.arrayOffset() + value.position();
+            db.put(families.get(family), UNLOGGED, key, 0, key.length, value.array(), from, value.remaining());
             return db;
         });
     }
@@ -562,6 +563,11 @@ public final class RocksStore implements KeyValueStore, Closeable {
     private final class Series implements KeyValueStore {
         @Override
         public void put(byte[] key, byte[] value) {
+            put(key, ByteBuffer.wrap(value));
+        }
+
+        @Override
+        public void put(byte[] key, ByteBuffer value) {
             RocksStore.this.put(SERIES, key, value);
         }
 

@@ -33,10 +33,10 @@ public final class Delivery {
     private final MachineThread<?> thread;
     private final LogMachine machine;
     private final RocksStore store;
+    private final StateBuffer buffer;
     private final Consumer<Runnable> inOneBurst;
     private final AtomicInteger waitingBytes = new AtomicInteger();
     private volatile long lastIndex = -1;
-    private volatile int stateBytes;
     private volatile Entry.@Nullable Members heldMembers;
 
     // Written on the machine's thread.
@@ -46,7 +46,8 @@ public final class Delivery {
     private long ledTerm;
 
     /** A commit frees answers, transfers and ghosts. {@code inOneBurst} has them leave together, for each peer. */
-    public Delivery(MachineThread<?> thread, RocksStore store, Consumer<Runnable> inOneBurst) {
+    public Delivery(MachineThread<?> thread, RocksStore store, StateBuffer buffer, Consumer<Runnable> inOneBurst) {
+        this.buffer = buffer;
         this.inOneBurst = inOneBurst;
         this.thread = thread;
         this.store = store;
@@ -129,8 +130,13 @@ public final class Delivery {
         thread.enqueue(() -> thread.call(machine::onFollower));
     }
 
-    /** Waits for the state after all that has been delivered. The store's part is not yet durable. */
-    public Checkpoint capture() throws IOException {
+    /** A checkpoint's bytes last only until this returns. */
+    public interface Saver {
+        void save(Checkpoint checkpoint) throws IOException;
+    }
+
+    /** Waits for the state after all that has been delivered, and has it saved. The store's part is not yet durable. */
+    public void capture(Saver saver) throws IOException {
         record Captured(
                 LogEnd end,
                 Entry.@Nullable Members members,
@@ -147,10 +153,10 @@ public final class Delivery {
         });
         // The caller also cuts the log, which may be what makes room.
         Captured moment = await(captured, store::isOutOfRoom);
-        var state = new ByteWriter(stateBytes + stateBytes / 4);
-        moment.state.accept(state);
-        stateBytes = state.size();
-        return new Checkpoint(moment.end, moment.members, moment.forks, moment.storeWrites, state.view());
+        buffer.lendTo(state -> {
+            moment.state.accept(state);
+            saver.save(new Checkpoint(moment.end, moment.members, moment.forks, moment.storeWrites, state.view()));
+        });
     }
 
     /** Replaces the machine's state, just after a step that readies its store. A failure of either is fatal. */

@@ -19,12 +19,11 @@ import java.util.function.Supplier;
  * bytes are set aside, in blocks that are used again and again.
  */
 public final class Backlog {
-    // About three times what a summary covers.
+    // Two or three times what a summary covers.
     private static final long MAX_SPAN_MS = 20_000;
-    private static final int MAX_ROWS = 1 << 20;
+    private static final int MAX_ROWS = 2 * Turns.MOST_ROWS_A_SUMMARY;
 
     private static final int BLOCK_BYTES = 1 << 20;
-    private static final int ROOM_FOR_A_COMMIT = 256 << 10;
 
     public interface Table {
         /** The commits are in order, and neither they nor the list may be kept. */
@@ -86,10 +85,11 @@ public final class Backlog {
     /** To be called before the commits are left to wait. */
     public void setAside() {
         for (; aside < held.size(); aside++) {
-            if (blocks.isEmpty() || blocks.getLast().bytes.size() > BLOCK_BYTES - ROOM_FOR_A_COMMIT) {
+            Commit commit = held.get(aside);
+            if (blocks.isEmpty()
+                    || blocks.getLast().bytes.size() + commit.entry().remaining() > BLOCK_BYTES) {
                 blocks.add(spareBlocks.isEmpty() ? new Block() : spareBlocks.pop());
             }
-            Commit commit = held.get(aside);
             blocks.getLast().lastSequence = commit.position().sequence();
             held.set(aside, commit.copyInto(blocks.getLast().bytes, kind));
         }

@@ -17,10 +17,15 @@ public final class CommittedTracks implements Backlog.Table {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
     private static final int NOT_COUNTED = -1;
 
-    private final TrackTable table = new TrackTable();
+    // A takeover pays mostly for each track that the held commits name, and little for a track's further rows.
+    private static final int MANY_TRACKS = 200_000;
+    private static final int ROWS_A_SUMMARY_OF_MANY = 393_216;
+
+    private TrackTable table = new TrackTable();
     private final Backlog unapplied = new Backlog(Summary.Kind.TRACKS, this);
     private final Turns turns = new Turns(0);
     private final LongArrayList recentlyFinished = new LongArrayList();
+    private final TrackRows unpacked = new TrackRows();
     private int liveCount = NOT_COUNTED;
     private boolean isSummaryDue;
 
@@ -40,7 +45,8 @@ public final class CommittedTracks implements Backlog.Table {
         } else if (!turns.isLight()) {
             unapplied.setAside();
         }
-        isSummaryDue = endsTurn && turns.isSummaryDue() && !unapplied.isEmpty();
+        int mostRows = table.rows().size() > MANY_TRACKS ? ROWS_A_SUMMARY_OF_MANY : Turns.MOST_ROWS_A_SUMMARY;
+        isSummaryDue = endsTurn && turns.completesSummary(mostRows) && !unapplied.isEmpty();
     }
 
     /** The table itself, not a copy. */
@@ -59,7 +65,7 @@ public final class CommittedTracks implements Backlog.Table {
         var finished = new LongArrayList(recentlyFinished);
         Supplier<CommittedTracks> whole = unapplied.lendUnapplied(held -> {
             var copy = new CommittedTracks();
-            copy.table.apply(applied);
+            copy.table = new TrackTable(applied);
             copy.recentlyFinished.addAll(finished);
             copy.apply(held);
             return copy;
@@ -99,7 +105,18 @@ public final class CommittedTracks implements Backlog.Table {
 
     @Override
     public void apply(List<Commit> commits) {
-        apply(TrackChanges.of(commits));
+        if (commits.stream().mapToLong(commit -> commit.rows().size()).sum()
+                > 2L * table.rows().size()) {
+            apply(TrackChanges.of(commits));
+            return;
+        }
+        // Few of these rows replace another, so picking the last would cost more than it saved.
+        for (Commit commit : commits) {
+            apply(new TrackChanges(new long[0], commit.rows().unpackWithTrackerStates(unpacked)));
+            for (long id : commit.released()) {
+                table.remove(id);
+            }
+        }
     }
 
     @Override

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,19 +148,20 @@ final class IdRuns {
         out.putLongs(fingerprints, size);
     }
 
-    static IdRuns read(ByteReader in, int fingerprintBytes) {
-        var ids = new IdRuns();
+    void addFrom(ByteReader in, int fingerprintBytes) {
+        int end = size;
         for (int left = in.getCount(); left > 0; left--) {
-            ids.addRun(in.getVarint(), in.getLong(), ids.size);
-            ids.size += Long.bitCount(ids.bitmaps[ids.runs - 1]);
+            addRun(in.getVarint(), in.getLong(), end);
+            end += Long.bitCount(bitmaps[runs - 1]);
         }
-        ids.fingerprints = new long[ids.size];
-        if (fingerprintBytes == Long.BYTES) {
-            in.getLongs(ids.fingerprints, ids.size);
-        } else if (fingerprintBytes == Integer.BYTES) {
-            Arrays.setAll(ids.fingerprints, _ -> Integer.toUnsignedLong(in.getInt()));
+        fingerprints = LongArrays.grow(fingerprints, end);
+        for (; size < end; size++) {
+            fingerprints[size] = switch (fingerprintBytes) {
+                case Long.BYTES -> in.getLong();
+                case Integer.BYTES -> Integer.toUnsignedLong(in.getInt());
+                default -> 0;
+            };
         }
-        return ids;
     }
 
     /** Two shards that share a base cell may each have saved a report under one number, so all its runs are tried. */

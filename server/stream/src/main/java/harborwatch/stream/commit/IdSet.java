@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,20 @@ public final class IdSet {
         @Override
         public int compareTo(Group other) {
             return ORDER.compare(this, other);
+        }
+
+        // A record's own go through method handles, which the compiler does not inline on a deep path.
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Group it
+                    && baseCell == it.baseCell
+                    && slice == it.slice
+                    && sensor.equals(it.sensor);
+        }
+
+        @Override
+        public int hashCode() {
+            return (Long.hashCode(baseCell) * 31 + Long.hashCode(slice)) * 31 + sensor.hashCode();
         }
 
         public static long sliceOf(long timeMs) {
@@ -295,22 +310,41 @@ public final class IdSet {
 
     public static IdSet read(ByteReader in) {
         var ids = new IdSet();
+        ids.addFrom(in, _ -> new IdRuns());
+        return ids;
+    }
+
+    /** The same as {@link #addAll}, for a set as {@link #write} wrote it. */
+    void addFrom(ByteReader in) {
+        addFrom(in, this::withRoomFor);
+    }
+
+    private void addFrom(ByteReader in, Function<Group, IdRuns> newRuns) {
         int fingerprintBytes = 0;
         for (int left = in.getCount(); left > 0; left--) {
             long cell = in.getLong();
             if (cell == EXPIRED_MARK) {
-                ids.expired.addFrom(in);
+                expired.addFrom(in);
             } else if (cell == KEEP_ALL_MARK) {
-                ids.keepAllUntil = in.getLong();
+                keepAllUntil = Math.max(keepAllUntil, in.getLong());
             } else if (cell == FINGERPRINTS_MARK) {
                 fingerprintBytes = Long.BYTES;
             } else if (cell == SHORT_FINGERPRINTS_MARK) {
                 fingerprintBytes = Integer.BYTES;
             } else {
-                ids.groups.put(new Group(cell, in.getVarint(), in.getString()), IdRuns.read(in, fingerprintBytes));
+                var group = new Group(cell, in.getVarint(), in.getString());
+                IdRuns runs = groups.get(group);
+                if (runs == null) {
+                    runs = noteSibling(group, newRuns.apply(group));
+                    groups.put(group, runs);
+                }
+                runs.addFrom(in, fingerprintBytes);
+                if (highestBySensor != null) {
+                    noteHighest(group, runs);
+                }
             }
         }
-        return ids;
+        recentGroup = null;
     }
 
     private @Nullable IdRuns find(Group group) {

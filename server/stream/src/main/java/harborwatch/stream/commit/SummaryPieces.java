@@ -63,7 +63,7 @@ public final class SummaryPieces {
     /** Puts the summaries of one kind together again. */
     static final class Incoming {
         private final Summary.Kind kind;
-        private @Nullable ByteWriter begun;
+        private final ByteWriter begun = new ByteWriter();
         private long begunThrough;
 
         Incoming(Summary.Kind kind) {
@@ -71,7 +71,7 @@ public final class SummaryPieces {
         }
 
         /**
-         * Returns the summary that a piece completes. One that lacks a piece is passed over.
+         * Returns the summary that a piece completes, which lasts until the next call. One that lacks a piece is passed over.
          *
          * @param wantedFrom a summary that ends before this sequence is passed over
          */
@@ -85,16 +85,17 @@ public final class SummaryPieces {
             long through = in.getVarint();
             int length = in.getVarintAsInt();
             int offset = in.getVarintAsInt();
-            boolean follows = begun != null && begunThrough == through && begun.size() == offset;
-            ByteWriter changes =
-                    through < wantedFrom ? null : offset == 0 ? new ByteWriter(length) : follows ? begun : null;
-            begunThrough = through;
-            begun = changes;
-            if (changes == null || changes.putBytes(in.take(in.remaining())).size() < length) {
+            if (offset == 0) {
+                begun.clear();
+                begunThrough = through;
+            }
+            if (through < wantedFrom || begunThrough != through || begun.size() != offset) {
                 return null;
             }
-            begun = null;
-            return new Summary(kind, after, through, changes.view());
+            begun.room(length - offset);
+            return begun.putBytes(in.take(in.remaining())).size() < length
+                    ? null
+                    : new Summary(kind, after, through, begun.view());
         }
     }
 }

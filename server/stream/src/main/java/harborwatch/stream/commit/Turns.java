@@ -5,6 +5,9 @@ package harborwatch.stream.commit;
  * updated several times in it, and they leave the processor's cache between two commits.
  */
 public final class Turns {
+    /** A summary costs by its tracks, so in a storm it pays to let one cover many rows. */
+    public static final int MOST_ROWS_A_SUMMARY = 1 << 20;
+
     private static final long SPAN_MS = 2_000;
     private static final int MAX_ROWS = 131_072;
     private static final int LIGHT_ROWS = 1_024;
@@ -15,8 +18,11 @@ public final class Turns {
 
     private final long phaseMs;
     private long turn;
-    private int ended;
     private int rows;
+
+    // Since the last summary: the turns that time has ended, and the rows of all that have ended.
+    private int spans;
+    private long unsummarisedRows;
 
     /** Halved at each turn. */
     private int recentRows;
@@ -33,10 +39,11 @@ public final class Turns {
         if (now == turn && rows < MAX_ROWS) {
             return false;
         }
+        spans += now == turn ? 0 : 1;
+        unsummarisedRows += rows;
         turn = now;
         recentRows = recentRows / 2 + rows;
         rows = 0;
-        ended = (ended + 1) % TURNS_A_SUMMARY;
         return true;
     }
 
@@ -45,8 +52,13 @@ public final class Turns {
         return recentRows + rows <= LIGHT_ROWS;
     }
 
-    /** True if the turn that ended last completes a {@link Summary}. */
-    public boolean isSummaryDue() {
-        return ended == 0;
+    /** To be asked as a turn ends. True if it completes a {@link Summary}, by its time or by so many rows. */
+    public boolean completesSummary(int mostRows) {
+        if (spans < TURNS_A_SUMMARY && unsummarisedRows < mostRows) {
+            return false;
+        }
+        spans = 0;
+        unsummarisedRows = 0;
+        return true;
     }
 }

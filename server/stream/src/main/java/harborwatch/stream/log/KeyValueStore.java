@@ -1,5 +1,7 @@
 package harborwatch.stream.log;
 
+import harborwatch.model.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -12,6 +14,11 @@ import java.util.function.BiPredicate;
 public interface KeyValueStore {
     /** On the machine's thread. */
     void put(byte[] key, byte[] value);
+
+    /** The same for a value that lies in an array which is not kept. */
+    default void put(byte[] key, ByteBuffer value) {
+        put(key, new ByteReader(value).getRest());
+    }
 
     /** The same for each key and value. Small ones cost far less together. */
     default void putAll(List<Map.Entry<byte[], byte[]>> entries) {

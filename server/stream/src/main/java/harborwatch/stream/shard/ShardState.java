@@ -11,6 +11,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
+import harborwatch.stream.commit.CommittedIds;
 import harborwatch.stream.commit.CommittedTracks;
 import harborwatch.stream.commit.Doubt;
 import harborwatch.stream.commit.IdSet;
@@ -74,8 +75,8 @@ public final class ShardState {
 
     public void apply(Commit commit) {
         // What may be in an unknown format is read before anything changes.
-        Ledger ledger = commit.ledger();
         TableChanges changes = commit.tables();
+        Ledger ledger = savedIds.take(commit, logTime);
         tracks.add(commit);
         changes.applyTo(tables);
         applyLedger(ledger);
@@ -83,7 +84,6 @@ public final class ShardState {
         ownershipRevision = ledger.ownership() == null
                 ? ownershipRevision
                 : commit.position().sequence();
-        savedIds.add(ledger.savedIds(), logTime, commit.logTime());
         resumedAtMs = commit.position().sequence() > commit.previous() + 1 ? commit.logTime() : resumedAtMs;
         position = commit.position();
         epoch = commit.epoch();

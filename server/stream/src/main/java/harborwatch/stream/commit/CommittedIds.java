@@ -1,36 +1,40 @@
-package harborwatch.stream.shard;
+package harborwatch.stream.commit;
 
-import harborwatch.stream.commit.IdSet;
+import harborwatch.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The ids that a shard's commits have saved. A standby merges those of many commits at once, since the large set leaves
- * the processor's cache between two.
+ * the processor's cache between two, and straight from their bytes.
  */
-final class CommittedIds {
+public final class CommittedIds {
     private static final int COMMITS_AT_ONCE = 32;
 
-    private record Saved(IdSet ids, long previousLogTime, long logTime) {}
+    private record Saved(ByteReader ids, long previousLogTime, long logTime) {}
 
     private final IdSet merged = new IdSet();
     private final List<Saved> waiting = new ArrayList<>();
 
-    void add(IdSet ids, long previousLogTime, long logTime) {
-        waiting.add(new Saved(ids, previousLogTime, logTime));
+    /** Takes a commit's ids, and returns the rest of its ledger. */
+    public Ledger take(Commit commit, long previousLogTime) {
         if (waiting.size() == COMMITS_AT_ONCE) {
             merge();
         }
+        return Ledger.read(new ByteReader(commit.encodedLedger()), ids -> {
+            waiting.add(new Saved(ids, previousLogTime, commit.logTime()));
+            return new IdSet();
+        });
     }
 
-    IdSet all() {
+    public IdSet all() {
         merge();
         return merged;
     }
 
     private void merge() {
         for (Saved saved : waiting) {
-            merged.addAll(saved.ids);
+            merged.addFrom(saved.ids);
             merged.expire(saved.previousLogTime, saved.logTime);
         }
         waiting.clear();
