@@ -8,12 +8,12 @@ const stageOf = ({ acknowledged, shelved }: Alert) => (acknowledged ? 1 : shelve
 /** The lowest is the gravest. A call comes before what a rule of the same priority has raised. */
 export const rankOf = ({ priority, on }: Alert) => 2 * PRIORITIES.indexOf(priority) + Number(on !== 'distress');
 
+export const mayBeCall = ({ on, priority }: Alert) => on === 'distress' && priority !== 'caution';
+
 /** The first so many of each stage, so that none crowds out another, and all that may be calls for help. */
 export function shortlist(alerts: Alert[], most: number): Alert[] {
   const counts: [number, number, number] = [0, 0, 0];
-  return alerts.filter(
-    (alert) => (alert.on === 'distress' && alert.priority !== 'caution') || counts[stageOf(alert)]++ < most,
-  );
+  return alerts.filter((alert) => mayBeCall(alert) || counts[stageOf(alert)]++ < most);
 }
 
 const byUrgency = (one: Alert, other: Alert) =>
@@ -31,8 +31,10 @@ export class List {
 
   take(alerts: Alert[]): void {
     for (const alert of alerts) {
-      if (alert.version <= (this.byId.get(alert.alert)?.version ?? -1)) continue;
-      this.byId.set(alert.alert, alert);
+      const before = this.byId.get(alert.alert);
+      if (alert.version <= (before?.version ?? -1)) continue;
+      const returned = before?.shelved && !alert.shelved ? alert.changed : before?.returned;
+      this.byId.set(alert.alert, returned === undefined ? alert : { ...alert, returned });
       this.revision++;
     }
   }

@@ -24,8 +24,10 @@ function encloses(corners: LonLat[], [lon, lat]: LonLat): boolean {
 export const sectorsOf = ({ lon, lat }: Alert, sectors: Sector[]) =>
   lon === undefined || lat === undefined ? [] : sectors.filter(({ corners }) => encloses(corners, [lon, lat]));
 
+export const waitsSince = ({ returned, raised }: Alert) => returned ?? raised;
+
 export function callsFor(listener: Listener, alert: Alert, sectors: Sector[], nowMs: number): boolean {
-  const waitedMs = nowMs - alert.raised;
+  const waitedMs = nowMs - waitsSince(alert);
   if (sectors.length === 0 || alert.priority === 'emergency' || waitedMs >= TO_ALL_MS) return true;
   const holders = sectorsOf(alert, sectors).flatMap(({ held }) => held?.token ?? []);
   const isForSupervisors = holders.length === 0 || waitedMs >= TO_SUPERVISORS_MS;

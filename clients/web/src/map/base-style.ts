@@ -17,6 +17,7 @@ export const SOURCES = [
   'sketch',
   'bearings',
   'last-known',
+  'calls',
 ] as const;
 export type SourceName = (typeof SOURCES)[number];
 

@@ -5,11 +5,15 @@ import type { LonLat } from '../geo/mercator';
 import { placeFrom } from '../geo/range';
 import { bearingText, durationText, positionText } from '../geo/units';
 import { titleOf } from '../picture/track';
+import type { Alert } from '../server/shapes';
 import type { LastKnown } from '../state/clues';
 import { PALETTES, type PaletteName } from './palette';
 
 const FADING_MS = 120_000;
+const LONGEST_LABEL = 40;
 const STEPS = [0, 0.25, 0.5, 0.75, 1];
+
+type Colour = string | ExpressionSpecification;
 
 const collection = (features: Feature[]): FeatureCollection => ({ type: 'FeatureCollection', features });
 const feature = (geometry: Geometry, properties = {}): Feature => ({ type: 'Feature', geometry, properties });
@@ -55,10 +59,24 @@ export const lastKnownShapes = (all: LastKnown[], nowMs: number) =>
     }),
   );
 
+/** The calls that have no track to show where they are, and the position that the officer has searched for. */
+export function callShapes(alerts: Alert[], sought?: LonLat): FeatureCollection {
+  const calls = alerts.flatMap((alert) => {
+    const { on, track, active, lost, lon, lat } = alert;
+    if (on !== 'distress' || lon === undefined || lat === undefined || !(lost ?? (active && !track))) return [];
+    const words = alert.text?.slice(0, LONGEST_LABEL) ?? alert.name ?? alert.identity ?? '';
+    const name = `${alert.emergency?.replaceAll('_', ' ').toUpperCase() ?? ''} ${words}`.trim();
+    const isGrave = alert.priority !== 'caution';
+    return feature({ type: 'Point', coordinates: [lon, lat] }, { radiusPx: 7, name, isGrave });
+  });
+  return collection(sought ? [...calls, ring(sought, 4, positionText(sought))] : calls);
+}
+
 export function clueLayers(paletteName: PaletteName): LayerSpecification[] {
-  const { accent, faded, water } = PALETTES[paletteName];
+  const { accent, alarm, faded, water } = PALETTES[paletteName];
   const is = (type: string): ExpressionSpecification => ['==', ['geometry-type'], type];
-  const rings = (source: string, colour: string): LayerSpecification => ({
+  const byGravity: Colour = ['case', ['to-boolean', ['get', 'isGrave']], alarm, accent];
+  const rings = (source: string, colour: Colour): LayerSpecification => ({
     id: `${source}-rings`,
     type: 'circle',
     source,
@@ -70,7 +88,7 @@ export function clueLayers(paletteName: PaletteName): LayerSpecification[] {
       'circle-stroke-width': 1.5,
     },
   });
-  const names = (source: string, colour: string, type: 'Point' | 'LineString'): LayerSpecification => ({
+  const names = (source: string, colour: Colour, type: 'Point' | 'LineString'): LayerSpecification => ({
     id: `${source}-${type}-names`,
     type: 'symbol',
     source,
@@ -106,5 +124,7 @@ export function clueLayers(paletteName: PaletteName): LayerSpecification[] {
     rings(source, accent),
     names(source, accent, 'LineString'),
     names(source, accent, 'Point'),
+    rings('calls', byGravity),
+    names('calls', byGravity, 'Point'),
   ];
 }

@@ -1,7 +1,10 @@
 /** Joins the page's state to the map. */
 import { computed, effect, untracked } from '@preact/signals';
+import type { FeatureCollection } from 'geojson';
 import type { Bbox, LonLat } from '../geo/mercator';
 import type { Overloaded } from '../picture/frames';
+import { alerts } from '../state/alerts';
+import { callDraft, draftCallAt } from '../state/calls';
 import { bearings, lastKnown, onBearings } from '../state/clues';
 import { engine } from '../state/engine';
 import { cells, mapSetting, record } from '../state/remote';
@@ -11,7 +14,7 @@ import * as store from '../state/store';
 import { zones } from '../state/zones';
 import { needsWorld } from './base-style';
 import { Chart } from './chart';
-import { bearingShapes, lastKnownShapes } from './clue-shapes';
+import { bearingShapes, callShapes, lastKnownShapes } from './clue-shapes';
 import { PALETTES } from './palette';
 import { cellShapes, overloadedShapes, staleShapes } from './shapes';
 import { Traffic } from './traffic';
@@ -45,7 +48,10 @@ export function mountMap(container: HTMLElement, tagContainer: HTMLElement, fail
   chart.map.on('click', ({ lngLat, originalEvent: { clientX, clientY } }) => {
     void pointAt(lngLat.toArray(), CLICK_REACH_PX, traffic.tags.labelAt(clientX, clientY));
   });
-  chart.map.getCanvas().addEventListener('keydown', ({ key }) => {
+  chart.map.getCanvas().addEventListener('keydown', (event) => {
+    const { key } = event;
+    // Or else the same press would submit the form that it opens.
+    if (key === 'Enter') event.preventDefault();
     if (key === 'Enter') void pointAt(chart.map.getCenter().toArray(), Infinity);
     if (key.startsWith('Arrow')) store.following.value = false;
   });
@@ -67,7 +73,8 @@ function followPointer({ map }: Chart): void {
 async function pointAt(place: LonLat, reachPx: number, labelled?: string): Promise<void> {
   const trackWithin = async (px: number) => labelled ?? (await engine.nearest(place, px))?.id;
   const corners = store.sketch.peek();
-  if (corners) store.sketch.value = [...corners, place];
+  if (callDraft.peek()?.isPointing) draftCallAt(place);
+  else if (corners) store.sketch.value = [...corners, place];
   else if (store.ruler.peek()) store.mark(place, await trackWithin(CLICK_REACH_PX));
   else store.select((await trackWithin(reachPx)) ?? '');
 }
@@ -87,6 +94,10 @@ function showBase(chart: Chart, follow: Follow): void {
   follow(() => chart.setData('bearings', bearingShapes(bearings.value, onBearings.value, nowMs())));
   follow(() => chart.setData('last-known', lastKnownShapes(lastKnown.value, nowMs())));
   // As text, so that the base map is drawn again only when the areas differ.
+  const calls = computed(() =>
+    JSON.stringify(callShapes(store.page.value === 'live' ? alerts.value : [], store.soughtPlace.value)),
+  );
+  follow(() => chart.setData('calls', JSON.parse(calls.value) as FeatureCollection));
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
   follow(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));
   const overloaded = computed(() =>

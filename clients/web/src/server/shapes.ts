@@ -90,6 +90,9 @@ export interface Alert {
   name?: string;
   sensor?: string;
   raised: number;
+  changed?: number;
+  /** When its last shelving ended, if this browser saw that. The cluster does not say. */
+  returned?: number;
   lat?: number;
   lon?: number;
   active: boolean;

@@ -13,7 +13,7 @@ import { onChangeOfOfficer, token } from './session';
 const OVERDUE_MS = 6000;
 const RETRY_MS = 500;
 /** For each node. A takeover takes less. */
-const ACTION_TIMEOUT_MS = 5000;
+export const ACTION_TIMEOUT_MS = 5000;
 const ACTION_PATIENCE_MS = 15_000;
 
 const feeds = wrap<Feeds>(new SharedWorker(new URL('../alerts/worker.ts', import.meta.url), { type: 'module' }).port);
@@ -80,6 +80,20 @@ function failureOf(error: unknown): string {
   return `${isRefused(error) ? 'Not saved.' : 'It may not be saved, so try again.'} ${explain(error)}`;
 }
 
+/** Tries again through a takeover, unless the officer leaves. Only for what may be done twice. */
+export async function insist<T>(attempt: () => Promise<T>): Promise<T> {
+  const [officer, untilMs] = [token.peek(), performance.now() + ACTION_PATIENCE_MS];
+  for (;;) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (isRefused(error) || performance.now() > untilMs) throw error;
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      if (token.peek() !== officer) throw error;
+    }
+  }
+}
+
 /** It is for the version that the officer has read, and is safe to send again. Returns whether it was saved. */
 export async function act(seen: Alert, action: Action, note = '', forS?: number): Promise<boolean> {
   const [alert, version] = [seen.alert, versionAsRead(seen)];
@@ -88,20 +102,13 @@ export async function act(seen: Alert, action: Action, note = '', forS?: number)
     if (token.peek() === officer) unsaved.value = { ...unsaved.peek(), [alert]: state && { ...state, action } };
   };
   tell({ text: 'Saving…', isSending: true });
-  const untilMs = performance.now() + ACTION_PATIENCE_MS;
-  while (token.peek() === officer) {
-    try {
-      const posted = { action, version, note: note.trim() || undefined, for_s: forS };
-      await feeds.take(officer, await askAny<Alert>(`/v1/alerts/${alert}`, posted, ACTION_TIMEOUT_MS));
-      tell();
-      return true;
-    } catch (error) {
-      if (isRefused(error) || performance.now() > untilMs) {
-        tell({ text: failureOf(error) });
-        break;
-      }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-    }
+  const posted = { action, version, note: note.trim() || undefined, for_s: forS };
+  try {
+    await feeds.take(officer, await insist(() => askAny<Alert>(`/v1/alerts/${alert}`, posted, ACTION_TIMEOUT_MS)));
+    tell();
+    return true;
+  } catch (error) {
+    tell({ text: failureOf(error) });
+    return false;
   }
-  return false;
 }

@@ -29,6 +29,8 @@ export const camera = signal<Camera>();
 export const destination = signal<Settings['at']>();
 /** Whether the map keeps the selected track in its middle. */
 export const following = signal(false);
+/** The position that the officer has searched for. */
+export const soughtPlace = signal<LonLat>();
 export const pointer = signal<LonLat>();
 /** The points marked for range and bearing, while that tool is on. One that was put on a track has its id. */
 export const ruler = signal<{ place: LonLat; id?: string }[]>();

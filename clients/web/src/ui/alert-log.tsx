@@ -5,7 +5,7 @@ import type { Alert, AlertList } from '../server/shapes';
 import { act, alerts, unsavedOf } from '../state/alerts';
 import { askAny } from '../state/ask';
 import { zoneNameOf } from '../state/zone-names';
-import { isDistress, kindText, statesOf, subjectText } from './alert-words';
+import { isDistress, kindText, officerOf, statesOf, subjectText } from './alert-words';
 import { useIsShown } from './editing';
 import { Modal } from './modal';
 
@@ -30,7 +30,7 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
   const alert = current ?? closed.value ?? lastOpen.current;
   const { acknowledged, closed_by, active } = alert;
   const entries = [
-    { by: alert.sensor ?? '', time: alert.raised, text: alert.text ?? 'Raised.' },
+    { by: officerOf(alert) ?? alert.sensor ?? '', time: alert.raised, text: alert.text ?? 'Raised.' },
     ...(acknowledged ? [{ ...acknowledged, text: 'Acknowledged.' }] : []),
     ...alert.notes,
     ...(closed_by ? [{ ...closed_by, text: 'Closed.' }] : []),

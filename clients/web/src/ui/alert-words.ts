@@ -4,8 +4,16 @@ import type { Alert } from '../server/shapes';
 
 export const isDistress = ({ emergency }: Alert) => emergency !== undefined;
 
-export function kindText({ on, emergency, priority }: Alert): string {
-  const text = priority === 'caution' ? 'safety text' : 'mentions distress';
+/** It begins the identity of an officer's mark, which stands for no craft. */
+export const MARK = 'mark:';
+
+/** Who entered it, if a person did. */
+export const officerOf = ({ sensor = '' }: Alert) => /^officer:(.+)/s.exec(sensor)?.[1];
+
+export function kindText(alert: Alert): string {
+  const { on, emergency, priority } = alert;
+  const [lesser, graver] = officerOf(alert) ? ['mark', 'urgent'] : ['safety text', 'mentions distress'];
+  const text = priority === 'caution' ? lesser : graver;
   return (emergency ?? (on === 'distress' ? text : on)).replaceAll('_', ' ');
 }
 
@@ -20,10 +28,14 @@ export function subjectText(alert: Alert, zone = alert.zone): string {
     .join(' ');
 }
 
-function craftText({ on, track, identity = '', name = '', sensor, count }: Alert): string {
+function craftText(alert: Alert): string {
+  const { on, track, name = '', count } = alert;
+  const identity = alert.identity?.startsWith(MARK) ? '' : (alert.identity ?? '');
+  const sensor = officerOf(alert) ?? alert.sensor;
   if (count !== undefined)
     return `${countOf(count, on === 'distress' ? 'more call' : 'track')}${sensor ? ` from ${sensor}` : ''}`;
-  if (track === undefined && identity === '' && name === '') return sensor ? `heard by ${sensor}` : 'unknown caller';
+  if (track === undefined && identity === '' && name === '')
+    return sensor ? `${officerOf(alert) ? 'entered' : 'heard'} by ${sensor}` : 'unknown caller';
   const title = titleOf({ id: track ?? '', identity, name });
   return name && identity ? `${title} (${titleOf({ id: '', identity, name: '' })})` : title;
 }

@@ -1,7 +1,7 @@
 import { computed, signal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
-import { rankOf, shortlist } from '../alerts/list';
-import { sectorsOf, TO_SUPERVISORS_MS } from '../alerts/routing';
+import { mayBeCall, rankOf, shortlist } from '../alerts/list';
+import { sectorsOf, TO_SUPERVISORS_MS, waitsSince } from '../alerts/routing';
 import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
 import type { Alert } from '../server/shapes';
 import { act, alerts, unacknowledged, unheard, unsavedOf } from '../state/alerts';
@@ -60,7 +60,7 @@ function useNewcomer(): string | undefined {
 function Whose({ alert }: { alert: Alert }) {
   if (sectors.value.length === 0) return null;
   const own = sectorsOf(alert, sectors.value).map(({ name, held }) => `${name}: ${held?.by ?? 'nobody'}`);
-  const isOverdue = !alert.acknowledged && !alert.shelved && secondMs.value - alert.raised >= TO_SUPERVISORS_MS;
+  const isOverdue = !alert.acknowledged && !alert.shelved && secondMs.value - waitsSince(alert) >= TO_SUPERVISORS_MS;
   return (
     <>
       <mark>
@@ -151,6 +151,25 @@ function Count() {
   );
 }
 
+const isInHand = (alert: Alert) => mayBeCall(alert) && alert.acknowledged && (alert.active || alert.lost);
+
+/** An acknowledged call goes behind all that waits, so it has a place of its own unless it heads the list. */
+function InHand() {
+  if (!listed.value.slice(1).some(isInHand)) return null;
+  return (
+    <ul class="in-hand" aria-label="Open emergencies">
+      {listed.value.filter(isInHand).map((alert) => (
+        <li key={alert.alert} data-priority={alert.priority}>
+          <button title={alert.text} onClick={() => (opened.value = alert)}>
+            <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert)}</bdi> <bdi>{alert.text}</bdi>
+          </button>
+          {(alert.track ?? alert.lat) !== undefined && <button onClick={() => show(alert)}>Show</button>}
+        </li>
+      ))}
+    </ul>
+  );
+}
+
 /** Alerts anywhere in the picture, whatever is on the screen. */
 export function Alerts() {
   const newcomer = useNewcomer();
@@ -172,6 +191,7 @@ export function Alerts() {
           <Row key={alert.alert} alert={alert} isNewcomer={alert.alert === newcomer} />
         ))}
       </SteadyList>
+      <InHand />
       {opened.value && <AlertLog seen={opened.value} onClose={() => (opened.value = undefined)} />}
     </>
   );

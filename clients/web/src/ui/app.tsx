@@ -1,6 +1,7 @@
 import { computed, useSignal } from '@preact/signals';
 import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
+import { callDraft } from '../state/calls';
 import { loaded } from '../state/playback';
 import { isPartner } from '../state/remote';
 import { measurement } from '../state/ruler';
@@ -8,6 +9,7 @@ import { token } from '../state/session';
 import { following, page, ruler, selectedId, settings, sketch } from '../state/store';
 import { Alerts } from './alerts';
 import { Areas, SketchBar } from './areas';
+import { CallForm, PointingHint } from './call-form';
 import { Contained } from './contained';
 import { CorrectionBar } from './corrections';
 import { Details } from './details';
@@ -68,6 +70,9 @@ export function App() {
       <Contained name="The list of sectors and zones">
         <Areas />
       </Contained>
+      <Contained name="The form for a call">
+        <CallForm />
+      </Contained>
       <Contained name="The help">
         <Help />
       </Contained>
@@ -106,7 +111,11 @@ function MapView() {
   }, []);
   if (failure.value) throw failure.value;
   return (
-    <div class="chart" data-measuring={(ruler.value ?? sketch.value) !== undefined} data-following={following.value}>
+    <div
+      class="chart"
+      data-measuring={Boolean(ruler.value ?? sketch.value ?? callDraft.value?.isPointing)}
+      data-following={following.value}
+    >
       <div class="map" ref={map} />
       <div class="tags" ref={tags} />
       <div class="crosshair" />
@@ -119,6 +128,7 @@ function MapView() {
       )}
       {sketch.value && <SketchBar drawn={sketch.value} />}
       {ruler.value && <Reading />}
+      <PointingHint />
     </div>
   );
 }

@@ -3,7 +3,8 @@ import { WARN_AFTER_MS } from '../picture/freshness';
 import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
 import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
-import { lastRecord, namesakes, record } from '../state/remote';
+import { draftCallOf } from '../state/calls';
+import { isPartner, lastRecord, namesakes, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
 import { Notes } from './notes';
@@ -135,7 +136,12 @@ export function Details() {
             <button onClick={() => goTo(track)}>Go to</button>{' '}
             <button aria-pressed={following.value} onClick={() => (following.value = !following.value)}>
               Follow
-            </button>
+            </button>{' '}
+            {live && !isPartner.value && (
+              <button class="problem" onClick={() => draftCallOf(track)}>
+                In distress…
+              </button>
+            )}
           </p>
           {!gone && <Corrections key={track.id} track={track} />}
         </>

@@ -1,5 +1,17 @@
+import { callDraft, draftCall } from '../state/calls';
 import { merging } from '../state/corrections';
-import { change, changeFilter, following, helpOpen, ruler, select, settings, sketch } from '../state/store';
+import { isPartner } from '../state/remote';
+import {
+  change,
+  changeFilter,
+  following,
+  helpOpen,
+  ruler,
+  select,
+  settings,
+  sketch,
+  soughtPlace,
+} from '../state/store';
 
 const focus = (selector: string) => document.querySelector<HTMLElement>(selector)?.focus();
 export const focusMap = () => focus('.maplibregl-canvas');
@@ -17,7 +29,9 @@ function enterList(): void {
 }
 
 function escape(): void {
-  if (ruler.peek()) ruler.value = undefined;
+  if (callDraft.peek()) draftCall();
+  else if (ruler.peek()) ruler.value = undefined;
+  else if (soughtPlace.peek()) soughtPlace.value = undefined;
   else if (sketch.peek()) sketch.value = undefined;
   else if (merging.peek()) merging.value = undefined;
   else if (document.activeElement?.matches('body, canvas, .details *')) select('');
@@ -27,6 +41,7 @@ function escape(): void {
 /** The page's shortcuts, which the help lists too. */
 export const SHORTCUTS: Record<string, [does: string, run: () => void]> = {
   '/': ['Search', () => focus('.search input')],
+  d: ['Report distress', () => isPartner.peek() || draftCall()],
   m: ['Go to the map', focusMap],
   l: ['Go to the list', enterList],
   f: ['Follow the selected track', () => (following.value = !following.peek() && settings.peek().selectedId !== '')],

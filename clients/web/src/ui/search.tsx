@@ -1,10 +1,12 @@
 import { useSignal, useSignalEffect } from '@preact/signals';
-import { durationText } from '../geo/units';
+import type { LonLat } from '../geo/mercator';
+import { parsePosition } from '../geo/position';
+import { durationText, positionText } from '../geo/units';
 import { titleOf, type Track } from '../picture/track';
 import { trackOf } from '../server/updates';
 import { showRecorded } from '../state/playback';
 import { matches, searchText } from '../state/remote';
-import { change, goTo, page, select, status } from '../state/store';
+import { change, following, goTo, page, select, soughtPlace, status } from '../state/store';
 import { focusMap } from './keys';
 import { TrackIcon } from './symbol';
 
@@ -15,6 +17,13 @@ function choose(track: Track): void {
     select(track.id);
     goTo(track);
   }
+  focusMap();
+}
+
+function visit([lon, lat]: LonLat): void {
+  if (page.peek() === 'health') change({ page: 'live' });
+  [soughtPlace.value, following.value] = [[lon, lat], false];
+  goTo({ lon, lat });
   focusMap();
 }
 
@@ -37,12 +46,14 @@ export function Search() {
     if (track) choose(track);
   });
   const { reply, problem } = matches.value;
-  const tracks = reply?.tracks.flatMap((update) => trackOf(update) ?? []) ?? [];
+  const place = parsePosition(searchText.value);
+  const tracks = (!place && reply?.tracks.flatMap((update) => trackOf(update) ?? [])) || [];
   const type = (text: string) => ([searchText.value, active.value, eager.value] = [text, 0, false]);
   const onKeyDown = (event: KeyboardEvent) => {
     const track = tracks[active.value];
     const step = { ArrowDown: 1, ArrowUp: tracks.length - 1 }[event.key];
-    if (track && event.key === 'Enter') choose(track);
+    if (place && event.key === 'Enter') visit(place);
+    else if (track && event.key === 'Enter') choose(track);
     else if (event.key === 'Enter') eager.value = searchText.value.trim() !== '';
     if (!track || step === undefined) return;
     event.preventDefault();
@@ -54,9 +65,9 @@ export function Search() {
         role="combobox"
         aria-label="Search"
         aria-controls="matches"
-        aria-expanded={tracks.length > 0}
+        aria-expanded={tracks.length > 0 || place !== undefined}
         aria-activedescendant={`match-${active.value}`}
-        placeholder="Name, MMSI, callsign or track  ( / )"
+        placeholder="Name, MMSI, callsign or position  ( / )"
         maxLength={100}
         spellcheck={false}
         value={searchText.value}
@@ -64,8 +75,13 @@ export function Search() {
         onBlur={() => type('')}
         onKeyDown={onKeyDown}
       />
-      {(reply ?? problem) && (
+      {(place ?? reply ?? problem) && (
         <ul id="matches" role="listbox" onMouseDown={(event) => event.preventDefault()}>
+          {place && (
+            <li id="match-0" role="option" aria-selected onClick={() => visit(place)}>
+              Go to {positionText(place)}
+            </li>
+          )}
           {tracks.map((track, index) => (
             <li
               id={`match-${index}`}
@@ -78,7 +94,7 @@ export function Search() {
             </li>
           ))}
           {reply?.more && <li class="quiet">There are more. Type more of the name or number.</li>}
-          {tracks.length === 0 && <li class="quiet">{problem ?? 'No track matches.'}</li>}
+          {!place && tracks.length === 0 && <li class="quiet">{problem ?? 'No track matches.'}</li>}
         </ul>
       )}
     </div>

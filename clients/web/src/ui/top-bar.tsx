@@ -2,6 +2,7 @@ import { useSignal } from '@preact/signals';
 import { clockText } from '../geo/units';
 import icon from '../icon.svg';
 import { fragment } from '../state/address';
+import { draftCall } from '../state/calls';
 import { leave } from '../state/leaving';
 import { caller, cluster, isPartner } from '../state/remote';
 import { PAGES } from '../state/settings';
@@ -38,6 +39,11 @@ export function TopBar() {
       <button aria-pressed={ruler.value !== undefined} onClick={toggleRuler}>
         Range
       </button>
+      {!isPartner.value && (
+        <button class="problem" onClick={() => draftCall()}>
+          Report distress
+        </button>
+      )}
       {!isPartner.value && <button onClick={() => (areasOpen.value = true)}>Areas</button>}
       <ShareLink />
       <button onClick={togglePalette}>{paletteName.value === 'day' ? 'Night' : 'Day'}</button>

@@ -143,3 +143,12 @@ test('a second beacon comes into sight though the pointer rests far down the lis
   await soon(raisedOf(page, 970000707)).toEqual([true]);
   await soon(isInSight(rowOf(page, 970000707))).toBe(true);
 });
+
+test('an acknowledged call stays in sight behind hundreds of alerts that wait', async () => {
+  await beacon(970000790);
+  const page = await open();
+  await acknowledge(page, 970000790);
+  await page.locator('.alarms').evaluate((list) => list.scrollTo(0, 0));
+
+  await soon(isInSight(page.getByLabel('Open emergencies').getByRole('button', { name: '970000790' }))).toBe(true);
+});

@@ -1,4 +1,5 @@
 import { expect, test } from 'vitest';
+import { List } from '../../src/alerts/list';
 import { callsFor } from '../../src/alerts/routing';
 import type { Alert, Sector } from '../../src/server/shapes';
 
@@ -40,4 +41,15 @@ test.each<[string, Partial<Alert>, number, string]>([
 ])('%s sounds for the right people', (_, changes, waitedS, expected) => {
   const called = WATCH.filter((each) => callsFor(each, { ...ALERT, ...changes }, [DATE_LINE], 1000 * waitedS));
   expect(called.map(({ id }) => id).join(' ')).toBe(expected);
+});
+
+test('an alert that returns from the shelf is first for its sector alone', () => {
+  const list = new List();
+  list.take([{ ...ALERT, shelved: { by: 'holder', until: 900_000 } }]);
+  list.take([{ ...ALERT, version: 2, changed: 900_000 }]);
+  list.take([{ ...ALERT, version: 3, changed: 950_000 }]);
+  const hearersAt = (nowMs: number) =>
+    WATCH.filter((each) => list.open().some((alert) => callsFor(each, alert, [DATE_LINE], nowMs))).length;
+
+  expect([955_000, 960_000, 1_020_000].map(hearersAt)).toEqual([1, 2, 3]);
 });

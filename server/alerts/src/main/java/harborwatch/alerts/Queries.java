@@ -86,8 +86,12 @@ final class Queries {
 
     private Supplier<Finding> hear(Hear hear, Mode mode, Fleet fleet, long nowMs) {
         Signal signal = hear.signal();
-        Sighting stated = signal.sighting();
-        List<Craft> namesakes = Callers.namesakes(signal.identityKey(), fleet);
+        Sighting stated = hear.sighting();
+        List<Craft> namesakes = Stream.concat(
+                        Stream.ofNullable(fleet.craft(hear.track())),
+                        Callers.namesakes(signal.identityKey(), fleet).stream())
+                .distinct()
+                .toList();
         List<Case> known = cases.answeringTo(signal.identityKey());
         if (mode == Mode.LOOK || (mode == Mode.IF_HERE && namesakes.isEmpty() && known.isEmpty())) {
             Holding holding = holdingOf(
@@ -104,8 +108,8 @@ final class Queries {
             return ruled(new Ruling(canceller.hear(signal, fleet, nowMs), null));
         }
         // Each craft that fits may be the one.
-        List<Sighting> candidates = callers.of(stated, fleet);
-        List<Sighting> takenFor = candidates.isEmpty() ? List.of(stated) : candidates;
+        List<Sighting> candidates = stated.candidatesAmong(namesakes, callers.casualties(stated, fleet));
+        List<Sighting> takenFor = candidates.isEmpty() ? List.of(signal.sighting()) : candidates;
         var rulings = new ArrayList<Ruling>();
         for (Sighting candidate : takenFor) {
             rulings.add(hearFrom(candidate, signal, hear.sender(), fleet, nowMs));

@@ -304,6 +304,24 @@ final class AlertsTest {
     }
 
     @Test
+    void anOfficersCallIsSignedWithTheTokensNameAndNoOther() {
+        String officer = token("officer");
+        String call = "{'calls':[{'emergency':'%s','lat':1,'lon':2%s}]}";
+        result = Result.PLACED;
+
+        assertThat(Stream.of(
+                                call.formatted("distress", ",'track':'7f'"),
+                                call.formatted("distress", ",'sensor':'dsc'"),
+                                call.formatted("distress", ",'track':127"),
+                                call.formatted("cancelled", ",'time':5"))
+                        .map(body -> post("/v1/calls", officer, body).statusCode()))
+                .containsExactly(200, 403, 400, 400);
+        assertThat(post("/v1/calls", token("sensor"), call.formatted("distress", "")).body()).contains("needs sensor");
+        assertThat(signals()).extracting(Signal::sensor).containsExactly("officer:desk");
+        assertThat(((AlertCommand.Hear) commands.getFirst()).track()).isEqualTo(0x7f);
+    }
+
+    @Test
     void theCallsThatAnEarlierReleaseListedLeaveTheControllerOnlyOnceTheyAreAlerts() {
         var registry = new FakeNode();
         registry.update("calls", Map.of(SHIP, "EPIRB 7 token north cape"), Set.of())

@@ -1,5 +1,6 @@
 package harborwatch.api.alerts;
 
+import harborwatch.model.TrackRows;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -30,7 +31,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Takes the word on distress that cannot be an observation, since it has no position or is too late, and hands it to the alerts. */
+/**
+ * Takes the word on distress that cannot be an observation, and hands it to the alerts: a sensor's that has no position or is too late,
+ * and what an officer has heard by voice.
+ */
 public final class CallEndpoint implements Endpoints {
     private static final int MOST_CALLS = 50;
     private static final int MOST_BYTES = 256 << 10;
@@ -38,7 +42,10 @@ public final class CallEndpoint implements Endpoints {
     private static final int POSTS_AT_ONCE = 128;
 
     private static final List<String> KEYS =
-            List.of("sensor", "identity", "emergency", "time", "age_ms", "lat", "lon", "err_m", "text");
+            List.of("sensor", "identity", "emergency", "time", "age_ms", "lat", "lon", "err_m", "text", "track");
+    /** Before its name, as the sensor of a call that a person has entered. */
+    private static final String PERSON = "officer:";
+
     private static final String CANCELLED = "cancelled";
     private static final String MENTIONED = "mentioned";
     private static final String UNDATED = "undated";
@@ -58,10 +65,10 @@ public final class CallEndpoint implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.post("/v1/calls", Access.WRITE, MOST_BYTES, this::post);
+        routes.post("/v1/calls", Access.CALL, MOST_BYTES, request -> post(request, routes));
     }
 
-    private void post(RoutingContext request) {
+    private void post(RoutingContext request, Routes routes) {
         JsonNode body = Params.jsonBody(request);
         JsonNode entries = body.path("calls");
         if (!entries.isArray() || entries.size() > MOST_CALLS) {
@@ -72,20 +79,51 @@ public final class CallEndpoint implements Endpoints {
         Grant caller = Routes.caller(request);
         var outcomes = new ArrayList<String>(Collections.nCopies(entries.size(), ""));
         var commands = new ArrayList<AlertCommand>();
+        boolean isAudited = false;
         for (int i = 0; i < entries.size(); i++) {
-            Signal signal = signalOf(entries.get(i), nowMs);
-            if (!caller.mayWriteAs(signal.sensor())) {
+            JsonNode entry = entries.get(i);
+            boolean isByPerson = isByPerson(entry, caller);
+            isAudited |= isByPerson;
+            Signal signal = signalOf(entry, isByPerson ? PERSON + caller.name() : name(entry, "sensor"), nowMs);
+            if (!isByPerson && !caller.mayWriteAs(signal.sensor())) {
                 outcomes.set(i, "forbidden");
-            } else if (isMuted.test(signal.sensor())) {
+            } else if (!isByPerson && isMuted.test(signal.sensor())) {
                 outcomes.set(i, "muted");
             } else if (signal.type() == Signal.Type.CANCELLATION
-                    && !entries.get(i).has("time")) {
+                    && !entry.has("time")) {
                 // It may have been held up, and its arrival would date it after the calls that were made meanwhile.
                 outcomes.set(i, UNDATED);
             } else {
-                commands.add(new AlertCommand.Hear(signal, caller.id()));
+                commands.add(new AlertCommand.Hear(signal, caller.id(), List.of(), isByPerson ? trackOf(entry) : 0));
             }
         }
+        if (isAudited) {
+            routes.noteAuditEvent(request, caller, () -> submit(request, commands, outcomes, unknown));
+        } else {
+            submit(request, commands, outcomes, unknown);
+        }
+    }
+
+    private static boolean isByPerson(JsonNode entry, Grant caller) {
+        if (entry.has("sensor") && !Access.WRITE.allows(caller.role())) {
+            throw new ApiException(403, "an officer's call is signed with the token's name, so leave out sensor");
+        }
+        boolean isByPerson = !entry.has("sensor") && Access.ACKNOWLEDGE.allows(caller.role());
+        if (isByPerson && entry.path("emergency").stringValue("").equals(CANCELLED)) {
+            throw new ApiException(400, "a cancellation needs sensor; an officer ends a call by closing its alert");
+        }
+        return isByPerson;
+    }
+
+    private static long trackOf(JsonNode entry) {
+        String id = entry.hasNonNull("track") ? entry.path("track").stringValue("") : "0";
+        if (!id.matches("\\p{XDigit}{1,16}")) {
+            throw new ApiException(400, "track must be a track's id, as text");
+        }
+        return TrackRows.parseId(id);
+    }
+
+    private void submit(RoutingContext request, List<AlertCommand> commands, List<String> outcomes, UnknownKeys unknown) {
         Runnable release = posts.acquire(request);
         request.addEndHandler(_ -> release.run());
         CompletableFuture<List<AlertOutcome>> heard =
@@ -105,7 +143,7 @@ public final class CallEndpoint implements Endpoints {
         });
     }
 
-    private static Signal signalOf(JsonNode entry, long arrivalMs) {
+    private static Signal signalOf(JsonNode entry, String sensor, long arrivalMs) {
         String label = name(entry, "emergency");
         Signal.Type type = switch (label) {
             case CANCELLED -> Signal.Type.CANCELLATION;
@@ -121,7 +159,7 @@ public final class CallEndpoint implements Endpoints {
         return new Signal(
                 type,
                 type == Signal.Type.CALL ? emergencyOf(label) : Emergency.NONE,
-                name(entry, "sensor"),
+                sensor,
                 place != null && !entry.hasNonNull("identity") ? null : name(entry, "identity"),
                 milliseconds(entry, "time", latestMs),
                 latestMs,

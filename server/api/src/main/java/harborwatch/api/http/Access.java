@@ -20,6 +20,8 @@ public enum Access {
     HISTORY_IN_AREA,
     BACKUP,
     WRITE,
+    /** For those, and for the watch. The endpoint itself audits what a person enters. */
+    CALL,
     /** To acknowledge and close alerts, and to add notes. */
     ACKNOWLEDGE,
     CORRECT,
@@ -35,6 +37,7 @@ public enum Access {
             case SETTING, READ_IN_AREA, HISTORY_IN_AREA -> role == Role.PARTNER || READ.allows(role);
             case BACKUP -> role == Role.BACKUP || role == Role.ADMIN;
             case WRITE -> role == Role.SENSOR || role == Role.ADMIN;
+            case CALL -> WRITE.allows(role) || ACKNOWLEDGE.allows(role);
             case CORRECT -> role == Role.SUPERVISOR || role == Role.ADMIN;
             case MANAGE, RESCUE -> role == Role.ADMIN;
         };
@@ -57,11 +60,15 @@ public enum Access {
 
     /** Whether a request that is no GET sets something that another may set otherwise. */
     public boolean isForChanges() {
-        return this == WRITE || this == ACKNOWLEDGE || this == CORRECT || this == MANAGE;
+        return isForSensors() || this == ACKNOWLEDGE || this == CORRECT || this == MANAGE;
     }
 
     /** Whether a request that is no GET belongs in the audit log. */
     public boolean isForAuditEvents() {
-        return this != PUBLIC && this != ANY_TOKEN && this != WRITE;
+        return this != PUBLIC && this != ANY_TOKEN && !isForSensors();
+    }
+
+    boolean isForSensors() {
+        return this == WRITE || this == CALL;
     }
 }

@@ -172,7 +172,7 @@ public final class Routes {
 
     /** A sender's data is never refused for its query: see {@link Params#unknownKeys}. */
     private static Handler<RoutingContext> checkingQuery(Access access, Handler<RoutingContext> handler) {
-        return access == Access.WRITE
+        return access.isForSensors()
                 ? handler
                 : request -> {
                     QueryParameters.check(request, access);
@@ -214,7 +214,7 @@ public final class Routes {
         });
     }
 
-    /** For an endpoint that takes no token, and finds out for itself who asks. */
+    /** For an endpoint that finds out for itself who asks, or whether that belongs in the audit log. */
     public void noteAuditEvent(RoutingContext request, Grant doer, Runnable doIt) {
         audit.noteAuditEvent(request, doer, doIt);
     }

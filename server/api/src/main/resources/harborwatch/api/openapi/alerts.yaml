@@ -259,11 +259,20 @@ paths:
   /v1/calls:
     post:
       operationId: postCalls
-      summary: Distress calls that have no position, or are too late to be observations. It is safe to repeat if each has its `time`.
+      summary: >-
+        Distress calls that an officer has heard, or that have no position or are too late to be observations. It is safe to repeat if
+        each has its `time`.
       requestBody:
         required: true
         content:
           application/json:
+            examples:
+              officer:
+                summary: An officer enters a MAYDAY that came by voice.
+                value: {calls: [{emergency: distress, lat: 33.668, lon: -118.29, time: 1799100903120, text: 'Yacht Petrel, on fire, 4 aboard'}]}
+              sensor:
+                summary: A receiver passes on a call with no position.
+                value: {calls: [{sensor: dsc, identity: 'mmsi:240000123', emergency: distress, time: 1799100903120}]}
             schema:
               type: object
               required: [calls]
@@ -273,9 +282,13 @@ paths:
                   maxItems: 50
                   items:
                     type: object
-                    required: [sensor, emergency]
+                    required: [emergency]
                     properties:
-                      sensor: {type: string, maxLength: 128}
+                      sensor:
+                        type: string
+                        maxLength: 128
+                        description: A sensor needs it. A person leaves it out, and the call is then audited and signed `officer:NAME`.
+                      track: {type: string, description: 'In a person''s call, the caller''s track. If that has ended, the identity or position counts.'}
                       identity: {type: string, maxLength: 128, description: Needed unless there is a position.}
                       emergency: {type: string, description: 'As in an observation, `cancelled`, or `mentioned` for words that a person must judge.'}
                       time: {type: integer, format: int64, minimum: 0, description: 'When it was made. By this, a repeat is told from a new call. A cancellation needs it.'}

@@ -22,11 +22,20 @@ public sealed interface AlertCommand {
      *
      * @param sender the id of the token that sent it. One sender cannot use up the room for alerts.
      * @param silentShards those that have not said whether they have its craft
+     * @param track the one that an officer has taken for the caller, or 0
      */
-    record Hear(Signal signal, String sender, List<Integer> silentShards) implements AlertCommand {
+    record Hear(Signal signal, String sender, List<Integer> silentShards, long track) implements AlertCommand {
+
+        public Hear(Signal signal, String sender, List<Integer> silentShards) {
+            this(signal, sender, silentShards, 0);
+        }
 
         public Hear(Signal signal, String sender) {
             this(signal, sender, List.of());
+        }
+
+        public Sighting sighting() {
+            return signal.sighting().on(track);
         }
     }
 

@@ -35,6 +35,7 @@ public final class QueryCodec {
     // Releases up to 0.13.0 use the tag between these.
     private static final int SILENT_SHARDS = SAID + 2;
     private static final int VIA = SAID + 3;
+    private static final int TRACK = SAID + 4;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -51,7 +52,7 @@ public final class QueryCodec {
         var out = new ByteWriter();
         out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
         switch (query.command()) {
-            case Hear(Signal signal, String sender, List<Integer> silentShards) -> {
+            case Hear(Signal signal, String sender, List<Integer> silentShards, long track) -> {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
@@ -61,6 +62,9 @@ public final class QueryCodec {
                 out.putSection(SAID, body -> body.putLong(signal.saidMs()));
                 if (!silentShards.isEmpty()) {
                     out.putSection(SILENT_SHARDS, body -> silentShards.forEach(body::putVarint));
+                }
+                if (track != 0) {
+                    out.putSection(TRACK, body -> body.putVarint(track));
                 }
                 AlertCodec.putText(out, IDENTITY, signal.identity());
                 AlertCodec.putPlace(out, PLACE, signal.place());
@@ -203,7 +207,8 @@ public final class QueryCodec {
         for (ByteReader shards = sections.reader(SILENT_SHARDS); shards.remaining() > 0; ) {
             silentShards.add(shards.getVarintAsInt());
         }
-        return new Hear(signal, in.getString(), silentShards);
+        long track = sections.has(TRACK) ? sections.reader(TRACK).getVarint() : 0;
+        return new Hear(signal, in.getString(), silentShards, track);
     }
 
     private static void write(Craft craft, ByteWriter out) {

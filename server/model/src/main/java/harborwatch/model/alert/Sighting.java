@@ -123,7 +123,11 @@ public record Sighting(
     }
 
     public Sighting withoutTrack() {
-        return new Sighting(identity, 0, place, timeMs, speedMps, isCalled);
+        return on(0);
+    }
+
+    Sighting on(long otherTrack) {
+        return new Sighting(identity, otherTrack, place, timeMs, speedMps, isCalled);
     }
 
     public Sighting nameless() {

@@ -200,7 +200,7 @@ final class CommandDispatch {
 
     private CompletableFuture<AlertOutcome> hear(Hear hear, boolean wasMissed) {
         Signal signal = hear.signal();
-        Sighting stated = signal.sighting();
+        Sighting stated = hear.sighting();
         boolean cancels = signal.type() == Signal.Type.CANCELLATION;
         CompletableFuture<Void> patience = impatient.isDone() ? after(STRAGGLERS_MS) : impatient;
         // A slow shard may have a craft that fits better.
@@ -230,7 +230,7 @@ final class CommandDispatch {
                     if (!isSure || findings.isEmpty()) {
                         return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
                     }
-                    var told = new Hear(signal, hear.sender(), silent);
+                    var told = new Hear(signal, hear.sender(), silent, hear.track());
                     int home = homeOf(signal);
                     CompletableFuture<AlertOutcome> heard = holders.isEmpty()
                             ? at(findings.containsKey(home) ? home : findings.firstKey(), told)

@@ -83,12 +83,16 @@ final class Asks {
                     AlertCommand.Heed _,
                     AlertCommand.Recall _,
                     AlertCommand.Remember _ -> false;
-            case Hear hear -> hear.signal().identity() != null && hasCaller(transfer, hear);
+            case Hear hear -> (hear.signal().identity() != null && hasCaller(transfer, hear)) || hasTrack(transfer.tracks(), hear.track());
         };
     }
 
     private static boolean has(InTransit transfer, long alert) {
         return transfer.rows().stream().anyMatch(row -> row.key().equals(AlertRows.keyOf(alert)));
+    }
+
+    private static boolean hasTrack(TrackRows tracks, long track) {
+        return IntStream.range(0, tracks.size()).anyMatch(row -> tracks.id(row) == track);
     }
 
     private static boolean hasCaller(InTransit transfer, Hear hear) {
