@@ -28,6 +28,13 @@ const offScreen = [0, 1].map((end) =>
     );
   }, 2000),
 );
+// A merged track's record is its survivor's.
+effect(() => {
+  const heirs = offScreen.map(({ value: { reply } }) => reply && (reply.into ?? reply.track));
+  const marks = ruler.peek();
+  if (marks?.some(({ id }, end) => id && (heirs[end] ?? id) !== id))
+    ruler.value = marks.map((mark, end) => ({ ...mark, id: mark.id && (heirs[end] ?? mark.id) }));
+});
 const known = computed(() =>
   followed.value.concat(
     offScreen.flatMap(({ value: { reply } }) => (reply?.status === 'live' ? (trackOf(reply) ?? []) : [])),
@@ -43,9 +50,11 @@ export const measurement = computed((): { ends: LonLat[]; text: string; between?
   const marks = ruler.value ?? [];
   if (marks.length === 0) return { ends: [], text: '' };
   const nowMs = page.value === 'playback' ? playheadMs.value : status.value.nowMs;
-  const tracks = marks.map(({ id }) =>
-    known.value.find((each) => each.id === id && (nowMs - each.timeMs < RECKONED_MS || speedMps(each) < UNDER_WAY_MPS)),
+  const tracks = marks.map(({ id }) => known.value.find((each) => each.id === id));
+  const silentMs = Math.max(
+    ...tracks.map((each) => (each && speedMps(each) >= UNDER_WAY_MPS ? nowMs - each.timeMs : 0)),
   );
+  const doubt = silentMs < RECKONED_MS ? '' : `  (by dead reckoning for ${durationText(silentMs)})`;
   const courseOf = (end: number): Course => {
     const [lon = 0, lat = 0] = marks[end]?.place ?? pointer.value ?? [camera.value?.lon, camera.value?.lat];
     return tracks[end] ?? { timeMs: nowMs, lon, lat, eastMps: 0, northMps: 0 };
@@ -57,5 +66,5 @@ export const measurement = computed((): { ends: LonLat[]; text: string; between?
   const { rangeM, bearingDeg } = rangeAndBearing(from, to);
   const approach = tracks.some(Boolean) ? `  ${approachText(one, other, nowMs)}` : '';
   const between = [tracks[0], tracks[1]].map((track) => (track ? titleOf(track) : 'a fixed point')).join(' to ');
-  return { ends: [from, to], between, text: `${rangeText(rangeM)}  ${bearingText(bearingDeg)}${approach}` };
+  return { ends: [from, to], between, text: `${rangeText(rangeM)}  ${bearingText(bearingDeg)}${approach}${doubt}` };
 });

@@ -38,10 +38,30 @@ function inForm(typed: string): string {
   );
 }
 
+const HEADING = /^(?!.*[\d:]).*\b(mmsi|imo|icao|identity)\b.*\n/i;
+/** It has a letter, and is neither a spoilt number nor a spoilt identity. */
+const isName = (cell: string) => /\p{L}/u.test(cell) && !/[:"]|\d{4}|^\s*(mmsi|imo|icao)\b/i.test(cell);
+
+/** A spreadsheet's rows may have a heading, and names beside the numbers. A row of names alone stays, to be refused. */
+function withoutWords(text: string): string {
+  const parting = text.includes('\t') ? '\t' : HEADING.test(text) && !text.includes('"') ? /[,;]/ : undefined;
+  const rows = text.replace(HEADING, '').split('\n');
+  const cellsOf = (row: string) => (parting ? row.split(parting) : [row]);
+  return rows
+    .map(
+      (row) =>
+        cellsOf(row)
+          .filter((cell) => !isName(cell))
+          .join('\t')
+          .trim() || row,
+    )
+    .join('\n');
+}
+
 /** The identities in what was typed or pasted, in the form that reports have. It throws at anything else. */
 export const identitiesIn = (text: string) => [
   ...new Set(
-    text
+    withoutWords(text.replace(/\r\n?/g, '\n'))
       .replace(/\p{Cf}/gu, '')
       .replace(/\p{Zs}/gu, ' ')
       .match(ANY)

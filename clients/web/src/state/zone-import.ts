@@ -1,8 +1,8 @@
 /** Reads zones from GeoJSON as mapping programs save it. */
 import type { Geometry } from 'geojson';
-import { countOf } from '../geo/units';
+import { countOf, countText } from '../geo/units';
 import { hasStatus } from '../server/request';
-import { askForCopy, IF_NEW, sendAny } from './ask';
+import { askForCopy, IF_NEW, sendAny, type Notice } from './ask';
 import { newZoneId, remarkOn } from './zones';
 
 const MOST_NAMED = 5;
@@ -91,18 +91,22 @@ function warningOf(zones: Feature[], fate: string): string[] {
   return zones.length > 0 ? [`${fate}: ${names.join(', ')}${rest}.`] : [];
 }
 
+const isIdle = ({ properties }: Feature) => !(properties?.rules as unknown[] | null | undefined)?.length;
+
 const marksOf = (zone: Feature) => [nameOf(zone) ?? [], JSON.stringify(zone.geometry)].flat();
 
 /**
  * Takes a Feature or a FeatureCollection, whole or not at all, and returns a remark on it. It asks before it replaces or
- * doubles a zone.
+ * doubles a zone. Those with no rule get `usualRule`, if that is given.
  */
-export async function importZones(file: Blob, agrees: (question: string) => boolean): Promise<string> {
+export async function importZones(file: Blob, agrees: (question: string) => boolean, usualRule = ''): Promise<Notice> {
   const { given, crs } = await contentOf(file);
   const { copy, ifUnchanged } = await askForCopy<{ features: Feature[] }>('/v1/zones');
   const saved = copy.features;
   const read = withIdsRestored(given, saved).map(zoneOf);
-  const features = read.map(({ zone }) => zone);
+  const features = read.map(({ zone }) =>
+    usualRule && isIdle(zone) ? { ...zone, properties: { ...zone.properties, rules: [{ on: usualRule }] } } : zone,
+  );
   const [ids, marks] = [new Set<unknown>(features.map(({ id }) => id)), new Set(features.flatMap(marksOf))];
   const replaced = saved.filter(({ id }) => ids.has(id));
   const doubled = saved.filter((zone) => !ids.has(zone.id) && marksOf(zone).some((mark) => marks.has(mark)));
@@ -118,7 +122,9 @@ export async function importZones(file: Blob, agrees: (question: string) => bool
       { type: 'FeatureCollection', crs, features },
       replaced.length > 0 ? ifUnchanged : IF_NEW,
     );
-    return await remarkOn(reply);
+    const [remark, idle] = [await remarkOn(reply), features.filter(isIdle).length];
+    const silence = idle > 0 ? `, ${countText(idle)} with no rule to raise an alert` : '';
+    return { text: `${countOf(features.length, 'zone')}${silence}. ${remark}`, bad: remark !== '' };
   } catch (error) {
     if (hasStatus(error, 412))
       throw new Error(

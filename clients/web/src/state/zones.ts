@@ -71,7 +71,7 @@ export async function remarkOn(saved: Response): Promise<string> {
 
 export const saveZone = (zone: Draft) =>
   write('PUT', zone, { type: 'Feature', geometry: zone.geometry, properties: zone.properties }).then(remarkOn);
-export const deleteZone = (zone: Draft) => write('DELETE', zone);
+export const deleteZone = (zone: Draft) => write('DELETE', zone).then(() => '');
 
 /** The random end keeps a new zone from replacing one of the same name that is out of view. */
 export const newZoneId = (name: string) =>

@@ -4,6 +4,8 @@ import { dateText, durationText } from '../geo/units';
 import type { Alert, AlertList } from '../server/shapes';
 import { act, alerts, unsavedOf } from '../state/alerts';
 import { askAny } from '../state/ask';
+import { outcome } from '../state/corrections';
+import { token } from '../state/session';
 import { zoneNameOf } from '../state/zone-names';
 import { isDistress, kindText, officerOf, statesOf, subjectText } from './alert-words';
 import { useIsShown } from './editing';
@@ -36,11 +38,14 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
     ...(closed_by ? [{ ...closed_by, text: 'Closed.' }] : []),
   ].sort((one, other) => one.time - other.time);
   const failure = unsavedOf(alert);
-  const save = async (action: 'note' | 'close' | 'shelve', forS?: number) => {
+  const save = async (action: 'note' | 'acknowledge' | 'close' | 'shelve', forS?: number) => {
     // An alert forgets a shelving that has ended, but keeps its notes.
     const deed = forS === undefined ? '' : forS > 0 ? `Shelved for ${durationText(1000 * forS)}. ` : 'Unshelved. ';
-    const sent = note.value;
-    if ((await act(alert, action, deed + sent, forS)) && isShown.current && note.value === sent) onClose();
+    const [sent, writer] = [note.value, token.peek()];
+    const isSaved = await act(alert, action, deed + sent, forS);
+    if (isSaved && isShown.current && note.value === sent) onClose();
+    if (!isSaved && !isShown.current && sent.trim() !== '' && token.peek() === writer)
+      outcome.value = { text: `Your note “${sent}” may not be saved.`, bad: true };
   };
   const mayClose = current && acknowledged && (alert.on === 'distress' || !active);
   return (
@@ -99,6 +104,11 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
           >
             Add the note
           </button>{' '}
+          {current && !acknowledged && (
+            <button disabled={failure?.isSending} onClick={() => void save('acknowledge')}>
+              {note.value.trim() === '' ? 'Acknowledge it' : 'Add it, and acknowledge'}
+            </button>
+          )}
           {mayClose && (
             <button class="danger" disabled={failure?.isSending} onClick={() => void save('close')}>
               Close the alert

@@ -1,8 +1,8 @@
 /** Sectors and zones: their lists, and how a new one is drawn. */
-import { signal } from '@preact/signals';
+import { signal, useSignal } from '@preact/signals';
 import { useEffect } from 'preact/hooks';
 import { sectorsOf } from '../alerts/routing';
-import { lonNear, type LonLat } from '../geo/mercator';
+import { bboxOf, lonNear, type Camera, type LonLat } from '../geo/mercator';
 import { clockText, countOf } from '../geo/units';
 import { hasStatus } from '../server/request';
 import type { Sector } from '../server/shapes';
@@ -12,7 +12,7 @@ import { leaveSector, pathOfSector, relief, takeSector } from '../state/holding'
 import { caller } from '../state/remote';
 import { sectors } from '../state/sectors';
 import { onChangeOfOfficer } from '../state/session';
-import { ruler, sketch } from '../state/store';
+import { camera, ruler, sketch } from '../state/store';
 import { importZones } from '../state/zone-import';
 import { draftOf, MOST_ZONES_SHOWN, zones, type Draft, type Zone } from '../state/zones';
 import { supervises, useEdits } from './editing';
@@ -21,7 +21,10 @@ import { Modal } from './modal';
 import { Passages } from './passages';
 import { SteadyList } from './steady-list';
 import { WatchLists } from './watch-lists';
-import { ZoneForm } from './zone-form';
+import { inFormsWords, RULES, ZoneForm } from './zone-form';
+
+/** A zone's edges take the shorter way round, so a view must be well under half the Earth. */
+const WIDEST_SEARCH_ZOOM = 5;
 
 export const areasOpen = signal(false);
 const edited = signal<Draft>();
@@ -60,14 +63,27 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
   );
 }
 
+function viewAsZone(seen: Camera): Zone {
+  const [west, south, east, north] = bboxOf(seen);
+  const ring = [
+    [west, south],
+    [east, south],
+    [east, north],
+    [west, north],
+    [west, south],
+  ];
+  return { id: 'view', geometry: { type: 'Polygon', coordinates: [ring] }, properties: { name: 'this view' } };
+}
+
 function Lists() {
+  const usualRule = useSignal('');
   const { edit, fail, outcome } = useEdits();
   // The dialog covers the bar that says so.
   useEffect(() => relief.subscribe((words) => words && fail(new Error(words))), []);
   const open = (zone: Zone) => draftOf(zone).then((draft) => areasOpen.peek() && (edited.value ??= draft), fail);
   const take = (input: HTMLInputElement) => {
     const file = input.files?.[0];
-    if (file) edit(importZones(file, (question) => confirm(question)));
+    if (file) edit(importZones(file, (question) => confirm(question), usualRule.value).catch(inFormsWords));
     // Or else the same file, once corrected, could not be chosen again.
     input.value = '';
   };
@@ -102,10 +118,30 @@ function Lists() {
             </li>
           ))}
         </ul>
+        <p>
+          <button
+            disabled={(camera.value?.zoom ?? 0) < WIDEST_SEARCH_ZOOM}
+            onClick={() => ([searched.value, areasOpen.value] = [camera.value && viewAsZone(camera.value), false])}
+          >
+            Search this view's past
+          </button>
+        </p>
         {supervises.value && (
-          <label>
-            Import GeoJSON <input type="file" accept=".geojson,.json" onChange={(event) => take(event.currentTarget)} />
-          </label>
+          <>
+            <label>
+              Give imported zones with no rule{' '}
+              <select value={usualRule.value} onChange={(event) => (usualRule.value = event.currentTarget.value)}>
+                <option value="">none</option>
+                {['enter', 'exit', 'cross', 'drag', 'spoof'].map((on) => (
+                  <option value={on}>a track {RULES[on]?.[0]}</option>
+                ))}
+              </select>
+            </label>
+            <label>
+              Import GeoJSON{' '}
+              <input type="file" accept=".geojson,.json" onChange={(event) => take(event.currentTarget)} />
+            </label>
+          </>
         )}
         {outcome}
         <WatchLists />

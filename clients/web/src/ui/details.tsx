@@ -1,4 +1,13 @@
-import { altitudeText, bearingText, countText, dateText, durationText, positionText, speedText } from '../geo/units';
+import {
+  altitudeText,
+  bearingText,
+  clockText,
+  countText,
+  dateText,
+  durationText,
+  positionText,
+  speedText,
+} from '../geo/units';
 import { WARN_AFTER_MS } from '../picture/freshness';
 import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from '../picture/track';
 import type { TrackRecord } from '../server/shapes';
@@ -7,10 +16,13 @@ import { draftCallOf } from '../state/calls';
 import { isPartner, lastRecord, namesakes, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
-import { Notes } from './notes';
+import { NoteCount, Notes } from './notes';
 import { shipTypeText } from './ship-types';
 import { TrackIcon } from './symbol';
 import { Headings } from './table';
+
+const CORRECTION = 'correction:';
+const ORDER_TAKES_MS = 5000;
 
 const MEANINGS: Record<State, string> = {
   live: 'Live',
@@ -72,10 +84,18 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
   const { reply: stored, problem } = record.value;
   // Only a track that was once shown has a record.
   if (stored && (stored.status === 'ended' || track.state === 'plot')) {
-    const reporters = stored.sensors.filter(({ sensor }) => !sensor.startsWith('correction:'));
+    const reporters = stored.sensors.filter(({ sensor }) => !sensor.startsWith(CORRECTION));
     const heardMs = Math.max(...reporters.map(({ last }) => last), 0) || track.timeMs;
     const heard = `last heard ${durationText(nowMs - heardMs)} ago, at ${dateText(heardMs)}`;
-    return { state: 'stale', text: `${stored.status === 'ended' ? 'Ended' : 'No longer shown'}: ${heard}`, gone: true };
+    // The record says who gave the last order, and not what that was.
+    const order = stored.sensors.find(
+      ({ sensor, last }) => sensor.startsWith(CORRECTION) && last > heardMs - ORDER_TAKES_MS,
+    );
+    const cause = order
+      ? ` after a correction by ${order.sensor.slice(CORRECTION.length)} at ${clockText(order.last)}`
+      : '';
+    const text = `${stored.status === 'ended' ? `Ended${cause}` : 'No longer shown'}: ${heard}`;
+    return { state: 'stale', text, gone: true };
   }
   // The record is often newer than a coarse view's track, and cannot know that it has gone stale.
   const shown = scene.value?.selected?.track;
@@ -121,6 +141,7 @@ export function Details() {
       <p class="state" data-state={state}>
         {text}
       </p>
+      <NoteCount />
       {live && gone && stored && <Successors of={stored} />}
       {stored?.parted && !gone && (
         <p class="problem">Its transponder says that it is elsewhere. This is where it is seen.</p>

@@ -1,6 +1,7 @@
 import { computed, useSignal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { explain } from '../server/request';
+import type { Notice } from '../state/ask';
 import { outcome as barOutcome } from '../state/corrections';
 import { caller } from '../state/remote';
 import { editCount } from '../state/sectors';
@@ -21,23 +22,28 @@ export function useIsShown(): { current: boolean } {
   return isShown;
 }
 
-function failLate(error: unknown): void {
-  barOutcome.value = { text: `Your earlier change under Areas failed. ${explain(error)}`, bad: true };
-}
-
-/** Gives a function that sends a change, and the line that says how that went. A change may end in a remark for that line. */
+/**
+ * Gives a function that sends a change, and the line that says how that went. A change may end in a warning for that
+ * line, or in a notice. `what` names it if it fails after its form has gone.
+ */
 export function useEdits() {
   const said = useSignal({ text: '', bad: false });
   const isShown = useIsShown();
   const fail = (error: unknown) => (said.value = { text: explain(error), bad: true });
-  const edit = (change: Promise<unknown>, onSaved?: () => void) => {
+  const edit = (
+    change: Promise<Notice | string> | Promise<void>,
+    onSaved?: () => void,
+    what = 'Your earlier change under Areas',
+  ) => {
+    const failLate = (error: unknown) => (barOutcome.value = { text: `${what} failed. ${explain(error)}`, bad: true });
     said.value = { text: 'Saving…', bad: false };
     void change
       .then((result) => {
-        const remark = typeof result === 'string' ? result : '';
-        said.value = { text: `Saved. ${remark}`.trim(), bad: remark !== '' };
+        const { text = '', bad = false } =
+          typeof result === 'string' ? { text: result, bad: result !== '' } : { ...result };
+        said.value = { text: `Saved. ${text}`.trim(), bad };
         // The form may be about to close.
-        if (remark && (onSaved ?? !isShown.current)) barOutcome.value = said.value;
+        if (bad && (onSaved ?? !isShown.current)) barOutcome.value = said.value;
         if (isShown.current) onSaved?.();
       })
       .catch((error: unknown) => (isShown.current ? fail(error) : failLate(error)))

@@ -1,4 +1,4 @@
-import { dateText } from '../geo/units';
+import { countOf, dateText } from '../geo/units';
 import { poll } from '../server/polling';
 import { tellAny } from '../state/ask';
 import { editCount } from '../state/sectors';
@@ -12,6 +12,19 @@ const answer = poll<{ notes: { note: string; by: string; time: number; text: str
   editCount,
 );
 
+/** The notes themselves may be out of sight, at the panel's foot. */
+export function NoteCount() {
+  const count = answer.value.reply?.notes.length ?? 0;
+  const reveal = () => document.querySelector('.track-notes')?.scrollIntoView({ block: 'nearest' });
+  return (
+    count > 0 && (
+      <p>
+        <button onClick={reveal}>{countOf(count, 'note')} ↓</button>
+      </p>
+    )
+  );
+}
+
 /** What officers have written about the selected track. */
 export function Notes() {
   const { edit, fail, outcome } = useEdits();
@@ -19,7 +32,7 @@ export function Notes() {
   const add = (form: HTMLFormElement) => {
     const text = (new FormData(form).get('text') as string).trim();
     if (text === '') fail(new Error('Not saved: the note is blank.'));
-    else edit(tellAny('POST', path(), { text }), clearSent(form));
+    else edit(tellAny('POST', path(), { text }), clearSent(form), `Your note “${text}”`);
   };
   if (!notes) return null;
   return (

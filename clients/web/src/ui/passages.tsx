@@ -1,4 +1,4 @@
-/** Who was in a zone, or crossed it, in the last days. */
+/** Who was in a zone, or crossed it, in the last minutes, hours or days. */
 import { useSignal } from '@preact/signals';
 import { useEffect, useRef } from 'preact/hooks';
 import { countOf, dateText, KNOT_MPS, speedText } from '../geo/units';
@@ -12,6 +12,7 @@ import type { Zone } from '../state/zones';
 import { Modal } from './modal';
 
 const MOST_LISTED = 500;
+const UNITS_MS = { days: 86_400_000, hours: 3_600_000, minutes: 60_000 };
 const AROUND_MS = 10 * 60_000;
 
 interface Passage {
@@ -19,6 +20,7 @@ interface Passage {
   identity?: string;
   name?: string;
   first: number;
+  last: number;
   lat: number;
   lon: number;
   least_speed_mps: number;
@@ -44,7 +46,10 @@ export function Passages({ zone, onClose }: { zone: Zone; onClose: () => void })
     const byTrack = new Map<string, Passage>();
     const gaps: Span[] = [];
     [found.value, said.value] = [[], { text: 'Searching…' }];
-    for (let next: number | undefined = toMs - Math.round(Number(form.get('days')) * 86_400_000); next !== undefined;) {
+    for (
+      let next: number | undefined = toMs - Math.round(Number(form.get('count')) * Number(form.get('unit')));
+      next !== undefined;
+    ) {
       const reply: Reply = await askAny(
         `/v1/passages?from=${next}&to=${toMs}${speed}`,
         { ...zone, type: 'Feature' },
@@ -56,6 +61,7 @@ export function Passages({ zone, onClose }: { zone: Zone; onClose: () => void })
         byTrack.set(each.track, {
           ...each,
           ...earlier,
+          last: Math.max(earlier.last, each.last),
           least_speed_mps: Math.min(earlier.least_speed_mps, each.least_speed_mps),
         });
       }
@@ -89,9 +95,16 @@ export function Passages({ zone, onClose }: { zone: Zone; onClose: () => void })
   return (
     <Modal title={`Who was in ${zone.properties.name ?? zone.id}?`} onClose={onClose}>
       <form class="areas" onSubmit={submit}>
-        <label>
-          In the last <input name="days" type="number" required min={0} max={366} step="any" defaultValue="7" /> days
-        </label>
+        <p>
+          <label>
+            In the last <input name="count" type="number" required min={0} max={366} step="any" defaultValue="7" />
+          </label>{' '}
+          <select name="unit" aria-label="Unit of time">
+            {Object.entries(UNITS_MS).map(([unit, ms]) => (
+              <option value={ms}>{unit}</option>
+            ))}
+          </select>
+        </p>
         <label>
           Slower than <input name="knots" type="number" min={0.1} max={999} step="any" /> knots
         </label>
@@ -104,7 +117,8 @@ export function Passages({ zone, onClose }: { zone: Zone; onClose: () => void })
               <p>
                 <bdi>{titleOf({ id: each.track, identity: each.identity ?? '', name: each.name ?? '' })}</bdi>
                 <small class="quiet">
-                  {dateText(each.first)}, down to {speedText(each.least_speed_mps)}
+                  <bdi>{each.name && each.identity && `${each.identity}, `}</bdi>
+                  {dateText(each.first)} to {dateText(each.last)}, down to {speedText(each.least_speed_mps)}
                 </small>
               </p>
               <button type="button" onClick={() => play(each)}>

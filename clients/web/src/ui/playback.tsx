@@ -1,11 +1,11 @@
 import { signal, useSignal, useSignalEffect } from '@preact/signals';
-import { useEffect } from 'preact/hooks';
+import { useEffect, useRef } from 'preact/hooks';
 import { clockText, countOf, dateText, durationText, parseDate } from '../geo/units';
 import type { Period, Summary } from '../playback/history';
 import { download, downloadObservations, exported } from '../state/exports';
 import { choose, chooseRecent, keepLoaded, loaded, period, play, unfound } from '../state/playback';
 import { faultOf } from '../state/settings';
-import { playheadMs, playRate, selectedId } from '../state/store';
+import { following, playheadMs, playRate, selectedId } from '../state/store';
 import { Incident } from './incident';
 import { PastAlerts } from './past-alerts';
 
@@ -130,7 +130,11 @@ function Contents(summary: Summary) {
 
 export function Playback() {
   useEffect(keepLoaded, []);
-  const outcome = loaded.value;
+  const last = useRef({ period: period.value, outcome: loaded.value });
+  // Following loads the next stretch of water every few seconds, and the controls must outlast that.
+  const keepsControls = loaded.value === 'loading' && following.value && last.current.period === period.value;
+  if (!keepsControls) last.current = { period: period.value, outcome: loaded.value };
+  const { outcome } = last.current;
   return (
     <section class="playback" aria-label="Playback">
       {period.value && <PeriodForm key={period.value} {...period.value} />}

@@ -18,7 +18,7 @@ const LIMITS = {
   tcpa_s: ['In the next, s', 1],
 } as const;
 
-const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]> = {
+export const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]> = {
   enter: ['enters', 'after_s'],
   exit: ['leaves'],
   cross: ['crosses the line'],
@@ -30,6 +30,14 @@ const RULES: Record<string, [words: string, ...limits: (keyof typeof LIMITS)[]]>
   meet: ['meets another at sea', 'after_s', 'within_m', 'under_mps'],
   loiter: ['loiters', 'after_s', 'within_m'],
 };
+
+/** Throws a node's refusal again, with what the form calls each key that it names. */
+export function inFormsWords(error: unknown): never {
+  const labels: Record<string, readonly [string, number] | undefined> = { ...LIMITS, radius_m: ['Radius, m', 1] };
+  const explained = (key: string) => (labels[key] ? `“${labels[key][0].replace(/,.*/, '')}” (${key})` : key);
+  if (error instanceof Error) error.message = error.message.replace(/\b[a-z]+_(m|s|mps)\b/g, explained);
+  throw error;
+}
 
 /** Exceptions that have been edited are text until they are saved. */
 function withExceptionsRead(rule: Rule): Rule {
@@ -129,7 +137,7 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
   const submit = (event: Event) => {
     event.preventDefault();
     id.value ||= newZoneId(name);
-    edit(save(), onClose);
+    edit(save().catch(inFormsWords), onClose);
   };
   return (
     <Modal title="Zone" onClose={onClose}>

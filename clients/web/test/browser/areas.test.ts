@@ -76,6 +76,24 @@ test('the ruler takes a ship by its label or its edge, names its ends, and keeps
   await soon(textOf(page, '.reading')).toMatch(/^1\.20? NM/);
 });
 
+test('the ruler goes with a merged track, and reckons one that reports seldom', async () => {
+  const page = await open('merger', 'officer', 1, 'at=0,12,13');
+  await desk.keepReporting(
+    { identity: 'mmsi:240000621', lat: 0, lon: 12 },
+    { identity: 'mmsi:240000622', lat: 0.004, lon: 12 },
+  );
+  const time = Date.now() - 27_000;
+  const slow = { identity: 'mmsi:240000623', lat: 0, lon: 12.02, speed_mps: 2, course_deg: 90 };
+  for (const agoMs of [1000, 500, 0]) await desk.report({ ...slow, time: time - agoMs });
+  const [track, into] = [await desk.trackOf('mmsi:240000621'), await desk.trackOf('mmsi:240000622')];
+  await click(page, 'Range');
+  for (const mmsi of ['240000621', '240000623']) await page.locator('.label', { hasText: mmsi }).click({ force: true });
+  await soon(textOf(page, '.hint')).toContain('From 240000621 to 240000623');
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'merge', track, into }));
+
+  await soon(textOf(page, '.hint')).toMatch(/NM .*by dead reckoning[^]*From 240000622 to 240000623/);
+});
+
 test("the pointer's position follows the map when that moves under it", async () => {
   const page = await open('pointer', 'officer', 1, 'at=0,12,13');
   await desk.keepReporting({ identity: 'mmsi:240000621', lat: 5.5, lon: 14.5 });

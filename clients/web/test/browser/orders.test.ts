@@ -426,3 +426,18 @@ test('taking a sector removes no colleague unseen, and one who is relieved is to
   await soon(() => second.button.innerText()).toBe('Take');
   expect(await textOf(second.page, '.corrected')()).toBe('');
 });
+
+test('an import counts its zones, and gives a chosen rule to those that have none', async () => {
+  const page = await openAreas(31);
+  await upload(page, [circle('bare', 31, 20, {}), circle('ruled', 31, 20.01, { rules: [{ on: 'exit' }] })]);
+  await soon(statusOf(page)).toBe('Saved. 2 zones, 1 with no rule to raise an alert.');
+  await page.getByLabel('Give imported zones').selectOption('enter');
+  await upload(page, [circle('reef', 31, 20.02, {}), circle('bank', 31, 20.03, { rules: [{ on: 'exit' }] })]);
+  await soon(statusOf(page)).toBe('Saved. 2 zones.');
+  expect([await propertiesOf('reef')(), await propertiesOf('bank')()]).toMatchObject([
+    { rules: [{ on: 'enter' }] },
+    { rules: [{ on: 'exit' }] },
+  ]);
+  await upload(page, [circle('spit', 31, 20.04, { radius_m: -1 })]);
+  await soon(problemOf(page)).toContain('“Radius” (radius_m)');
+});

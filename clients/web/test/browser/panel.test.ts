@@ -86,3 +86,54 @@ test('a note on one of two ships with one identity is not on the other', async (
   const page = await desk.open(`at=44,23,12&track=${other?.track}`);
   await soon(textOf(page, '.track-notes p > bdi')).toBe('Impostor');
 });
+
+test('the top of the panel counts the notes, and one that fails after the panel has gone is quoted', async () => {
+  await desk.keepReporting({ lat: 46, lon: 23, identity: 'mmsi:240000981' });
+  const page = await desk.open(`at=46,23,12&track=${await desk.trackOf('mmsi:240000981')}`);
+  const field = page.getByLabel('Remark on this track');
+  await field.fill('First');
+  await field.press('Enter');
+  await page.getByRole('button', { name: '1 note' }).waitFor();
+  await page.route('**/notes', async (route) => {
+    if (route.request().method() === 'POST') await field.waitFor({ state: 'detached' });
+    await (route.request().method() === 'POST' ? route.abort() : route.continue());
+  });
+  await field.fill('Hull is blue');
+  await field.press('Enter');
+  await click(page, 'Clear the selection');
+  await soon(textOf(page, '.corrected .problem')).toContain('Hull is blue');
+});
+
+test("an alert's dialog acknowledges it with the note", async () => {
+  await desk.report({ lat: 47, lon: 23, identity: 'mmsi:970000982' });
+  const page = await desk.open('at=47,23,12');
+  await page.getByRole('button', { name: 'Note…' }).press('Enter');
+  await page.getByLabel('Your note').fill('Lifeboat out');
+  await click(page, 'Add it, and acknowledge');
+  await soon(textOf(page, '.alarms')).toMatch(/acknowledged by[^]*Lifeboat out/);
+});
+
+test('a ship that a supervisor has ended does not pass for one that fell silent', async () => {
+  await desk.keepReporting({ lat: 48, lon: 23, identity: 'mmsi:240000983' });
+  const track = await desk.trackOf('mmsi:240000983');
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'end', track }));
+  const page = await desk.open(`at=48,23,12&track=${track}`);
+  await soon(textOf(page, '.details .state')).toMatch(/^Ended after a correction by founding admin/);
+});
+
+test("a view's last minutes can be searched, and a row has the MMSI and both times", async () => {
+  await desk.cluster.save(
+    '/v1/names',
+    JSON.stringify({ names: [{ identity: 'mmsi:240000984', name: 'ARGO', imo: 9321483 }] }),
+  );
+  await desk.keepReporting({ lat: 49, lon: 23, identity: 'mmsi:240000984' });
+  await desk.trackOf('IMO: 9321483');
+  const page = await desk.open('at=49,23,12');
+  for (const name of ['Areas', "Search this view's past"]) await click(page, name);
+  await page.getByLabel('Unit of time').selectOption('minutes');
+  await soon(async () => {
+    await click(page, 'Search');
+    await soon(textOf(page, 'dialog [role=status]')).toMatch(/tracks?\./);
+    return textOf(page, 'dialog li')();
+  }).toMatch(/ARGO\s+mmsi:240000984, .* UTC to .* UTC/);
+});

@@ -194,3 +194,22 @@ test('a ship that was not there in the period is still named', async () => {
   await soon(textOf(page, '.details .state')).toBe('Not in this picture');
   await soon(textOf(page, '.details h2')).toMatch(/^\s*[A-Z]+/);
 });
+
+test('the controls stay while Follow loads the next stretch of water', async () => {
+  const { track } =
+    (await desk.cluster.read<History>(`/v1/history?identity=${PLANE.identity}&from=${times.start}&to=${times.end}`))
+      .tracks[0] ?? {};
+  const page = await desk.open(
+    `${at({ lat: 0, lon: planeLon(times.start - times.takeOff) }, times.start)}&track=${track}`,
+  );
+  await click(page, 'Follow');
+  await page.getByLabel('Time', { exact: true }).waitFor();
+  await page.route('**/v1/history?*', () => undefined);
+  await page.locator('.maplibregl-canvas').focus();
+  await soon(async () => {
+    await page.keyboard.press('-');
+    return textOf(page, '.unloaded')();
+  }).toBe('Not loaded');
+
+  expect(await page.getByLabel('Time', { exact: true }).count()).toBe(1);
+});
