@@ -32,6 +32,8 @@ tests:
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="silent"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="delayed"}', values: _x31 1x40}
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="bias_changed"}', values: _x31 1x40}
+      - {series: 'harborwatch_feed_missing{feed="cape"}', values: 0x30 1x40}
+      - {series: 'harborwatch_feed_source_fault{feed="pier",source="-",fault="silent"}', values: _x31 1x40}
       - {series: 'harborwatch_disk_size_bytes{instance="a"}', values: 1e11x71}
       - {series: 'harborwatch_disk_free_bytes{instance="a"}', values: 5e10x30 5e9x40}
       - {series: 'harborwatch_observations_lifetime_seconds', values: 10000x30 5000x40}
@@ -68,6 +70,8 @@ tests:
           - {labels: '{alertname="BackupOverdue"}', value: 1}
           - {labels: '{alertname="BackupFallsBehind"}', value: 1}
           - {labels: '{alertname="SensorSilent"}', value: 1}
+          - {labels: '{alertname="FeedMissing"}', value: 1}
+          - {labels: '{alertname="FeedSourceFailing"}', value: 1}
           - {labels: '{alertname="SensorDelayed"}', value: 1}
           - {labels: '{alertname="SensorBiasChanged"}', value: 1}
   # Node 1 is cut off, and hears only itself.

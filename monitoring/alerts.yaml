@@ -216,6 +216,20 @@ groups:
         annotations:
           summary: 'Sensor {{ $labels.sensor }} has been silent for longer than is usual for it.'
           action: Check its power and link. If it is gone for good, run `harbor-watch sensor forget`.
+      - alert: FeedMissing
+        expr: min by (feed) (harborwatch_feed_missing) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.feed }} has stopped, or cannot reach the cluster.'
+          action: Check its machine and its log. If it is gone for good, run `harbor-watch sensor forget` with its name.
+      - alert: FeedSourceFailing
+        expr: max by (feed, source) (harborwatch_feed_source_fault) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The source {{ $labels.source }} of {{ $labels.feed }} gives nothing of use.'
+          action: The console's Health page says whether it is disconnected, undecodable or silent. Check the receiver and its link.
       - alert: SensorDelayed
         expr: max by (sensor) (harborwatch_sensor_fault{fault="delayed"}) == 1
         for: 2m

@@ -22,7 +22,7 @@ export function subjectText(alert: Alert, zone = alert.zone): string {
   const { on, sensor = '', other_track: id, other_identity: identity = '', other_name: name = '' } = alert;
   if (on === 'archive') return 'History is not being archived';
   if (on === 'rules') return 'Zones and watch lists are not up to date';
-  if (on === 'sensor') return `${sensor} is silent`;
+  if (on === 'sensor') return sensor.startsWith('feed:') ? `${sensor} is failing` : `${sensor} is silent`;
   return [craftText(alert), id && `and ${titleOf({ id, identity, name })}`, zone && `in ${zone}`]
     .filter(Boolean)
     .join(' ');

@@ -2,6 +2,7 @@ import { countOf, countText } from '../geo/units';
 import { nodeColour } from '../map/palette';
 import type { Cluster } from '../server/shapes';
 import { cells, cluster } from '../state/remote';
+import { FeedTable } from './feed-table';
 import { SensorTable } from './sensor-table';
 import { Figure, Headings } from './table';
 
@@ -72,6 +73,7 @@ export function Health() {
       <Nodes {...reply} />
       <h2>Shards</h2>
       <Shards {...reply} />
+      <FeedTable />
       <SensorTable />
     </section>
   );

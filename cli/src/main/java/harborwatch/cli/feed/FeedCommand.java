@@ -1,5 +1,7 @@
 package harborwatch.cli.feed;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -57,6 +59,11 @@ final class FeedCommand implements Callable<Integer> {
             description = "Who may send to the udp and tcp-listen sources. Default: this machine and private networks.")
     private List<String> senders = new ArrayList<>();
 
+    @Option(
+            names = "--name",
+            description = "Names this feed in Health and in alerts. Default: this machine's name, and a code for the sources.")
+    private @Nullable String name;
+
     @Mixin
     private FormatOptions options = new FormatOptions();
 
@@ -68,6 +75,9 @@ final class FeedCommand implements Callable<Integer> {
         boolean live = sources.stream().allMatch(source -> source.equals("-") || source.contains("://"));
         if (!live && sources.size() > 1) {
             throw new UserError("a file is replayed alone; run a feed for each");
+        }
+        if (name != null && !name.matches("[\\w.-]{1,48}")) {
+            throw new UserError("--name must be 1 to 48 letters, digits, dots or dashes");
         }
         if (!live && areLate) {
             throw new UserError(
@@ -90,7 +100,22 @@ final class FeedCommand implements Callable<Integer> {
                 .map(source -> source.equals("-") ? live.stream("stdin", System.in) : live.at(Endpoint.parse(source)))
                 .toList();
         String source = String.join(" ", sources);
-        return FeedRun.run(client, spoolFor(source), source, inputs, areLate);
+        return FeedRun.run(client, spoolFor(source), source, inputs, feed -> {
+            feed.reportHealthAs(name != null ? name : usualName(source));
+            if (areLate) {
+                feed.sendAsLate();
+            }
+        });
+    }
+
+    private static String usualName(String source) {
+        String host;
+        try {
+            host = InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException e) {
+            host = "feed";
+        }
+        return "%s-%04x".formatted(host.replaceFirst("^([^.]{1,40}).*", "$1"), source.hashCode() & 0xffff);
     }
 
     private boolean replay(HarborClient client, Path file) throws IOException, InterruptedException {

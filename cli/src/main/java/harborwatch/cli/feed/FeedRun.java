@@ -1,5 +1,6 @@
 package harborwatch.cli.feed;
 
+import java.util.function.Consumer;
 import harborwatch.client.HarborClient;
 import harborwatch.feeds.live.Feed;
 import harborwatch.feeds.live.Replay;
@@ -18,7 +19,7 @@ public final class FeedRun {
     /** Plays a recording into a cluster, shifted to the present. See {@link #run} for the rest. */
     public static boolean replay(HarborClient client, Path spool, String source, Timeline timeline)
             throws IOException, InterruptedException {
-        return run(client, spool, source, List.of(new Replay(timeline)), false);
+        return run(client, spool, source, List.of(new Replay(timeline)), _ -> {});
     }
 
     /**
@@ -26,13 +27,11 @@ public final class FeedRun {
      *
      * @param source names the input; a replay resumes only where the same one stopped
      */
-    static boolean run(HarborClient client, Path spool, String source, List<Feed.Input> inputs, boolean areLate)
+    static boolean run(HarborClient client, Path spool, String source, List<Feed.Input> inputs, Consumer<Feed> setUp)
             throws IOException, InterruptedException {
         try (var feed = new Feed(client, spool, source, InstantSource.system(), new SecureRandom())) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(feed)));
-            if (areLate) {
-                feed.sendAsLate();
-            }
+            setUp.accept(feed);
             feed.run(inputs);
             return feed.saved() > 0 || feed.refused() == 0;
         }

@@ -77,7 +77,7 @@ final class Queries {
                 sensors.followArchive(problem, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));
             }
-            case DeadSensors(var dead) -> {
+            case DeadSensors dead -> {
                 sensors.follow(dead, nowMs);
                 yield ruled(new Ruling(Result.DONE, null));
             }

@@ -5,11 +5,8 @@ import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -44,8 +41,8 @@ final class SensorAlerts {
         }
     }
 
-    void follow(SortedMap<String, Long> dead, long nowMs) {
-        var untold = new TreeMap<>(dead);
+    void follow(AlertCommand.DeadSensors dead, long nowMs) {
+        var untold = new TreeMap<>(dead.lastHeardMs());
         Case rest = null;
         int active = 0;
         for (Case one : cases.matching(one -> one.alert.on == Cause.SENSOR && one.isActive())) {
@@ -61,8 +58,8 @@ final class SensorAlerts {
             Map.Entry<String, Long> sensor = untold.pollFirstEntry();
             AlertDraft alert = raise(nowMs).alert;
             alert.sensor = sensor.getKey();
-            alert.text = "It fell silent at %s."
-                    .formatted(Instant.ofEpochMilli(sensor.getValue()).truncatedTo(ChronoUnit.SECONDS));
+            alert.text = "It fell silent at %s. %s"
+                    .formatted(Raiser.dateOf(sensor.getValue()), dead.reasons().getOrDefault(sensor.getKey(), "")).strip();
         }
         if (!untold.isEmpty()) {
             count(untold, rest == null ? raise(nowMs) : rest, nowMs);

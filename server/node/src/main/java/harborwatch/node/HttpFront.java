@@ -1,5 +1,7 @@
 package harborwatch.node;
 
+import harborwatch.services.sensors.FeedBoard;
+import harborwatch.api.sensors.FeedEndpoints;
 import harborwatch.api.access.SignInEndpoints;
 import harborwatch.api.access.TokenEndpoints;
 import harborwatch.api.alerts.AlertEndpoints;
@@ -152,8 +154,10 @@ final class HttpFront implements AutoCloseable {
                 () -> List.copyOf(cluster.topology().members().keySet());
         var bearings = new RecentBearings(cluster.peers(), nodeIds, clock);
         var lastKnown = new LastKnown(cluster.controller(), clock);
+        var feeds = new FeedBoard(cluster.controller(), clock);
         sensors = new SensorEndpoints(
                 ledger,
+                feeds,
                 cluster.peers(),
                 cluster.controller(),
                 nodeIds,
@@ -236,6 +240,7 @@ final class HttpFront implements AutoCloseable {
                         new Holds(cluster.controller()), history.archiver().isPresent(), clock),
                 new HistoryEndpoints(data.history(), data.picture(), data.names(), cluster.controller()),
                 sensors,
+                new FeedEndpoints(feeds, cluster.peers(), nodeIds, () -> cluster.upgrade().level(), metrics),
                 new CorrectionEndpoint(
                         data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order), notes::bequeath),
                 new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),

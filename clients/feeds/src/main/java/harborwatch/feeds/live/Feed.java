@@ -77,6 +77,7 @@ public final class Feed implements AutoCloseable {
     private final LateForwarder late;
     private final Backfill backfill;
     private final CallForwarder callForwarder;
+    private final HealthReporter health;
     private final Resumption resumption;
     private final Shared shared = new Shared();
     private final SkipTally skips = new SkipTally();
@@ -108,6 +109,7 @@ public final class Feed implements AutoCloseable {
         sender = client.sender(Format.BINARY, clusterTime.correct(InstantSource.system()));
         refusals = new RefusalLog(spoolFolder.resolve("refused.jsonl"), disk, clock);
         names = new NameForwarder(client, clock);
+        health = new HealthReporter(client);
 
         callForwarder = new CallForwarder(client, spool, refusals, machine, clusterTime);
         late = new LateForwarder(client, clock, callForwarder);
@@ -141,6 +143,11 @@ public final class Feed implements AutoCloseable {
         forwarder.holdAtMost(mostInMemory);
     }
 
+    /** Before {@link #run}: has the cluster watch it under this name, and raise an alert if it goes missing. */
+    public void reportHealthAs(String name) {
+        health.reportAs(name);
+    }
+
     /** Returns when every input has ended and every report has its answer, or when {@link #stop} is called. */
     public void run(List<? extends Input> inputs) throws IOException, InterruptedException {
         List<Thread> threads = new ArrayList<>();
@@ -159,6 +166,7 @@ public final class Feed implements AutoCloseable {
                 threads.add(repeat(CALL_INTERVAL_MS, callForwarder::sendSome));
             }
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
+            threads.add(repeat(HealthReporter.INTERVAL_MS, () -> health.report(saved(), forwarder.unanswered(), refused())));
             threads.add(start(this::finish));
             ended.get();
         } catch (ExecutionException e) {
@@ -210,6 +218,10 @@ public final class Feed implements AutoCloseable {
 
     Shared shared() {
         return shared;
+    }
+
+    SourceHealth healthOf(String source) {
+        return health.of(source);
     }
 
     Resumption resumption() {
@@ -328,6 +340,7 @@ public final class Feed implements AutoCloseable {
             refusals.flush();
             forwarder.saveCalls();
             forwarder.forgetPosition();
+            health.signOff();
             ended.complete(true);
         }
     }

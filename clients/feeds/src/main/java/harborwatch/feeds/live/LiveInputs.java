@@ -1,5 +1,6 @@
 package harborwatch.feeds.live;
 
+import harborwatch.model.FormatException;
 import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
@@ -34,12 +35,23 @@ public record LiveInputs(@Nullable Format format, DecodeOptions options, Allowed
         if (endpoint.isUdp()) {
             return feed -> receiveDatagrams(feed, endpoint);
         }
-        return feed -> endpoint.forEachConnection(senders::admits, (socket, peer) -> {
-            socket.setSoTimeout(endpoint.isListening() ? 0 : SILENCE_TIMEOUT_MS);
-            new Receiver(feed, endpoint.toString(), peer, format, options)
-                    .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
-                            socket.getRemoteSocketAddress()));
-        });
+        return feed -> {
+            SourceHealth health = feed.healthOf(endpoint.toString());
+            endpoint.forEachConnection(senders::admits, (socket, peer) -> {
+                socket.setSoTimeout(endpoint.isListening() ? 0 : SILENCE_TIMEOUT_MS);
+                health.onConnections(1);
+                try {
+                    new Receiver(feed, endpoint.toString(), peer, format, options)
+                            .readStream(socket.getInputStream(), Datagrams.linkOf((InetSocketAddress)
+                                    socket.getRemoteSocketAddress()));
+                } catch (FormatException e) {
+                    health.onUndecodable();
+                    throw e;
+                } finally {
+                    health.onConnections(-1);
+                }
+            });
+        };
     }
 
     public Input stream(String origin, InputStream in) {

@@ -69,6 +69,7 @@ final class Receiver implements Sink {
     private final String origin;
     private final @Nullable Format named;
     private final Decoding decoding;
+    private final SourceHealth health;
     private final Set<Flow> inBurst = new LinkedHashSet<>();
     private final Map<Source, Flow> sources = new Recent<>(4096);
     private @Nullable Format format;
@@ -84,6 +85,7 @@ final class Receiver implements Sink {
         this.feed = feed;
         this.origin = origin;
         this.named = named;
+        health = feed.healthOf(input);
         this.decoding = new Decoding(
                 options, LocalDate.ofInstant(feed.clock().instant(), ZoneOffset.UTC), feed.shared(), input, this);
         arriving = new Flow();
@@ -105,6 +107,9 @@ final class Receiver implements Sink {
                     onPause();
                 }
                 int read = super.read(into, offset, length);
+                if (read > 0) {
+                    health.onBytes();
+                }
                 onArrival(arriving, feed.clock().millis());
                 return read;
             }
@@ -134,6 +139,7 @@ final class Receiver implements Sink {
 
     @Override
     public void onObservations(Observations batch) {
+        health.onReports(batch.size(), batch.sensor[0]);
         if (arriving.sender.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
             arriving.backlog.add(decoding.link(), batch);
         } else if (format == Format.OBSERVATIONS) {
@@ -182,6 +188,11 @@ final class Receiver implements Sink {
 
     @Override
     public void onSkip(Skip skip, Supplier<String> place) {
+        if (skip.cause() == Skip.Cause.NO_POSITION) {
+            health.onSoundMessage();
+        } else {
+            health.onUndecodable();
+        }
         feed.skip(origin, skip, place);
     }
 
@@ -276,6 +287,7 @@ final class Receiver implements Sink {
         private void onDatagram(DatagramPacket packet) {
             var from = (InetSocketAddress) packet.getSocketAddress();
             long nowMs = feed.clock().millis();
+            health.onBytes();
             Flow flow = senders.ofDatagramFrom(from);
             if (senders.isInDoubt(from)) {
                 doubtful.add(new Datagram(from, Arrays.copyOf(packet.getData(), packet.getLength()), nowMs));

@@ -1,5 +1,6 @@
 package harborwatch.api.sensors;
 
+import harborwatch.services.sensors.FeedBoard;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -42,7 +43,7 @@ import tools.jackson.databind.JsonNode;
 public final class SensorEndpoints implements Endpoints {
 
     private static final String CHANNEL = "sensors";
-    private static final String MUTED = "muted-sensors";
+    private static final String MUTED = SensorMemory.MUTED;
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 700;
 
@@ -60,6 +61,7 @@ public final class SensorEndpoints implements Endpoints {
     private final Registry registry;
     private final SensorMemory memory;
     private final SensorAlarm alarm;
+    private final FeedBoard feeds;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
     private CompletableFuture<Reply> latest =
@@ -69,6 +71,7 @@ public final class SensorEndpoints implements Endpoints {
     /** {@code localEstimates} are those of the workers on this node. Neither supplier may block. */
     public SensorEndpoints(
             SensorLedger ledger,
+            FeedBoard feeds,
             Peers peers,
             Registry registry,
             Supplier<List<Integer>> nodeIds,
@@ -77,6 +80,7 @@ public final class SensorEndpoints implements Endpoints {
             PrometheusRegistry metrics) {
         alarm = new SensorAlarm(desk);
         this.ledger = ledger;
+        this.feeds = feeds;
         this.peers = peers;
         this.registry = registry;
         this.nodeIds = nodeIds;
@@ -128,6 +132,7 @@ public final class SensorEndpoints implements Endpoints {
                     reply.sensors.stream()
                             .filter(one -> one.faults.contains("silent"))
                             .map(Judged::health),
+                    feeds.all(),
                     reply.time);
             return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
         });
@@ -158,7 +163,7 @@ public final class SensorEndpoints implements Endpoints {
             case "mute" ->
                 registry.update(MUTED, Map.of(sensor, Routes.caller(request).name()), Set.of());
             case "unmute" -> registry.update(MUTED, Map.of(), Set.of(sensor));
-            case "forget" -> memory.forget(sensor, ledger.now());
+            case "forget" -> memory.forget(sensor, ledger.now()).thenCompose(_ -> feeds.forget(sensor));
             default -> throw new ApiException(400, "action must be mute, unmute or forget");
         };
         Replies.when(

@@ -14,6 +14,54 @@ paths:
                   more: {type: boolean, description: "Some are left out: a sensor had over 16, or over 500 sensors had any."}
                   bearings: {type: array, items: {$ref: '#/components/schemas/Observation'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      summary: Each feed's last word on itself and its sources
+      responses:
+        '200':
+          description: By name. The figures of a feed that is `missing` are those of its last report.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [feeds]
+                properties:
+                  feeds:
+                    type: array
+                    items:
+                      allOf:
+                        - {$ref: '#/components/schemas/FeedReport'}
+                        - type: object
+                          properties:
+                            silent_ms: {type: integer, format: int64, description: The age of its last report.}
+                            missing: {type: boolean, description: That is over 20 s.}
+                            muted: {type: boolean, description: It raises no alerts.}
+              example:
+                feeds:
+                  - feed: feed:North cape/mast
+                    saved: 1200
+                    waiting: 0
+                    refused: 0
+                    silent_ms: 2100
+                    missing: false
+                    muted: false
+                    sources: [{source: 'tcp://receiver:10110', reports: 1200, undecodable: 2, silent_ms: 300, sensors: [cape]}]
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: reportFeed
+      summary: A feed tells how it fares, every 5 s. From then on it is missed if it stops, until it reports no sources. It needs level 4.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/FeedReport'}
+            example: {feed: mast, sources: [{source: 'tcp://receiver:10110', silent_ms: 52000, fault: disconnected, fault_ms: 52000}]}
+      responses:
+        '200':
+          description: Its whole name, which begins with its token's.
+          content: {application/json: {schema: {type: object, properties: {feed: {type: string}}}, example: {feed: 'feed:North cape/mast'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/late-positions:
     post:
       operationId: sendLatePositions
@@ -61,3 +109,27 @@ paths:
                         speed_mps: {type: number}
                         course_deg: {type: number}
         default: {$ref: '#/components/responses/Error'}
+components:
+  schemas:
+    FeedReport:
+      type: object
+      required: [feed, sources]
+      properties:
+        feed: {type: string, description: 'As posted, 1 to 48 letters, digits, dots or dashes.'}
+        saved: {type: integer, format: int64, description: 'Reports since the feed started, as are the other counts.'}
+        waiting: {type: integer, format: int64}
+        refused: {type: integer, format: int64}
+        sources:
+          type: array
+          maxItems: 100
+          items:
+            type: object
+            required: [source]
+            properties:
+              source: {type: string, maxLength: 128}
+              reports: {type: integer, format: int64}
+              undecodable: {type: integer, format: int64}
+              silent_ms: {type: integer, format: int64, description: Since anything came from it.}
+              sensors: {type: array, items: {type: string}, description: Those whose reports it has carried.}
+              fault: {type: string, enum: [disconnected, undecodable, silent]}
+              fault_ms: {type: integer, format: int64, description: 'With a fault, since it gave anything of use. An alert comes at 45 s.'}

@@ -1,5 +1,8 @@
 package harborwatch.api.sensors;
 
+import java.util.HashSet;
+import harborwatch.services.sensors.FeedBoard;
+import harborwatch.services.sensors.FeedHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
@@ -34,8 +37,10 @@ public class SensorWatchTest implements Peers {
     private final FakeNode registry = new FakeNode();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
     private final SensorLedger ofNode2 = ledger();
+    private final FeedBoard feeds = new FeedBoard(registry, () -> Instant.ofEpochMilli(nowMs.get()));
     private final SensorEndpoints sensors = new SensorEndpoints(
             ledger(),
+            feeds,
             this,
             registry,
             () -> List.of(1, 2, 3),
@@ -106,6 +111,33 @@ public class SensorWatchTest implements Peers {
                 .asString(StandardCharsets.ISO_8859_1)
                 .contains("finder");
         assertThat(dead.contains("finder")).isEqualTo(isDead);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', disconnected, feed:cape tcp://a:1",
+        "radar, disconnected, radar",
+        "radar other, undecodable, feed:cape tcp://a:1",
+        "radar other, missing, feed:cape"
+    })
+    void aFailingSourceOrAMissingFeedHasOneAlertWhateverItsSensors(String carried, String fault, String alert) {
+        if (!carried.isEmpty()) {
+            reportAndWatch();
+        }
+        feeds.enrol("feed:cape", "token").join();
+        var raised = new HashSet<String>();
+        for (long forMs = 0; forMs < 1_800_000; forMs += SensorAlarm.WATCH_MS) {
+            if (forMs == 0 || !fault.equals("missing")) {
+                var source = new FeedHealth.Source("tcp://a:1", 0, 0, forMs, List.of(carried.split(" ")), fault, forMs);
+                feeds.hear(new FeedHealth("feed:cape", 0, 0, 0, List.of(source), 0, false));
+            }
+            sensors.watch(2);
+            sensors.judge().join();
+            raised.addAll(dead);
+            nowMs.addAndGet(SensorAlarm.WATCH_MS);
+        }
+
+        assertThat(raised).containsExactly(alert);
     }
 
     private void reportAndWatch() {

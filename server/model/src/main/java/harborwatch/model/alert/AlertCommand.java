@@ -1,5 +1,6 @@
 package harborwatch.model.alert;
 
+import java.util.TreeMap;
 import com.google.common.primitives.Bytes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -63,8 +64,12 @@ public sealed interface AlertCommand {
         }
     }
 
-    /** All the sensors that are dead, each with when it was last heard. */
-    record DeadSensors(SortedMap<String, Long> lastHeardMs) implements AlertCommand {}
+    /** All the sensors and feeds that are dead, each with when it was last heard, and why if that is known. */
+    record DeadSensors(SortedMap<String, Long> lastHeardMs, SortedMap<String, String> reasons) implements AlertCommand {
+        public DeadSensors(SortedMap<String, Long> lastHeardMs) {
+            this(lastHeardMs, new TreeMap<>());
+        }
+    }
 
     /** What is wrong with the archive, if anything. */
     record ArchiveTrouble(@Nullable String problem) implements AlertCommand {}

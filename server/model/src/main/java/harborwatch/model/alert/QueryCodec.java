@@ -36,6 +36,7 @@ public final class QueryCodec {
     private static final int SILENT_SHARDS = SAID + 2;
     private static final int VIA = SAID + 3;
     private static final int TRACK = SAID + 4;
+    private static final int REASONS = SAID + 5;
 
     // Of a finding.
     private static final int HOLDING = 1;
@@ -83,11 +84,13 @@ public final class QueryCodec {
                     out.putSection(UNTIL, body -> body.putLong(act.untilMs()));
                 }
             }
-            case DeadSensors(var sensors) ->
+            case DeadSensors(var sensors, var reasons) -> {
                 out.putSection(DEAD_SENSORS, body -> {
                     body.putVarint(sensors.size());
                     sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
                 });
+                out.putSection(REASONS, body -> reasons.forEach((sensor, why) -> body.putString(sensor).putString(why)));
+            }
             case AlertCommand.ArchiveTrouble(var problem) ->
                 AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);
             case AlertCommand.Heed(long edition) -> out.putSection(HEED, body -> body.putVarint(edition));
@@ -179,7 +182,11 @@ public final class QueryCodec {
             for (int left = in.getCount(); left > 0; left--) {
                 sensors.put(in.getString(), in.getLong());
             }
-            return new DeadSensors(sensors);
+            var reasons = new TreeMap<String, String>();
+            for (ByteReader words = sections.reader(REASONS); words.remaining() > 0; ) {
+                reasons.put(words.getString(), words.getString());
+            }
+            return new DeadSensors(sensors, reasons);
         }
         String text = AlertCodec.text(sections, TEXT);
         if (sections.has(ACT)) {

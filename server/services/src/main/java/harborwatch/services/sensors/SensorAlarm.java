@@ -1,5 +1,7 @@
 package harborwatch.services.sensors;
 
+import java.util.Set;
+import harborwatch.services.sensors.FeedHealth.Trouble;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.stream.gateway.AlertDesk;
 import java.util.List;
@@ -7,7 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Tells the alerts which sensors are dead. Thread-safe. */
+/** Tells the alerts which sensors and feeds are dead. Thread-safe. */
 public final class SensorAlarm {
     /** How often the sensors must be reviewed. */
     public static final long WATCH_MS = 5_000;
@@ -35,13 +37,26 @@ public final class SensorAlarm {
     }
 
     /** Each call says all, so one that fails needs no repeat. */
-    public void tell(Stream<SensorHealth> silent, long nowMs) {
-        if (hasListenedLongEnough(nowMs)) {
-            var dead = new TreeMap<String, Long>();
-            silent.filter(sensor -> silenceOf(sensor) > DEAD_AFTER_MS)
-                    .forEach(sensor -> dead.put(sensor.sensor(), nowMs - silenceOf(sensor)));
-            var _ = desk.submit(List.of(new DeadSensors(dead)));
+    public void tell(Stream<SensorHealth> silent, List<FeedHealth> feeds, long nowMs) {
+        if (!hasListenedLongEnough(nowMs)) {
+            return;
         }
+        var lastHeard = new TreeMap<String, Long>();
+        silent.forEach(sensor -> lastHeard.put(sensor.sensor(), nowMs - silenceOf(sensor)));
+        Set<String> silentSensors = Set.copyOf(lastHeard.keySet());
+        var reasons = new TreeMap<String, String>();
+        // One cause has one alert: that of its only sensor, or else its own in place of all its sensors'.
+        for (Trouble trouble : feeds.stream().flatMap(feed -> feed.troubles().stream()).toList()) {
+            if (trouble.sensors().size() == 1 && silentSensors.containsAll(trouble.sensors())) {
+                reasons.put(trouble.sensors().getFirst(), trouble.words());
+            } else {
+                trouble.sensors().forEach(lastHeard::remove);
+                lastHeard.put(trouble.name(), nowMs - trouble.forMs());
+                reasons.put(trouble.name(), trouble.words());
+            }
+        }
+        lastHeard.values().removeIf(heardMs -> nowMs - heardMs <= DEAD_AFTER_MS);
+        var _ = desk.submit(List.of(new DeadSensors(lastHeard, reasons)));
     }
 
     private synchronized boolean hasListenedLongEnough(long nowMs) {

@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
  * outlive restarts. Thread-safe.
  */
 public final class SensorMemory {
+    public static final String MUTED = "muted-sensors";
+
     private static final String TABLE = "sensors";
 
     /** When each was forgotten, for as long as its last report could pass for a new sensor's first. */
