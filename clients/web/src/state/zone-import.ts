@@ -6,7 +6,7 @@ import { askForCopy, IF_NEW, sendAny, type Notice } from './ask';
 import { newZoneId, remarkOn } from './zones';
 
 const MOST_NAMED = 5;
-const SETTING = /^(rules|radius_m|min_alt_m|max_alt_m|schedule)$/;
+const SETTING = /^(rules|radius_m|min_alt_m|max_alt_m|schedule|no_new_tracks)$/;
 const PLAIN_ID = /^(?=.*\p{L})[^/\p{C}]{1,64}$/u;
 
 interface Feature {
@@ -91,7 +91,7 @@ function warningOf(zones: Feature[], fate: string): string[] {
   return zones.length > 0 ? [`${fate}: ${names.join(', ')}${rest}.`] : [];
 }
 
-const isIdle = ({ properties }: Feature) => !(properties?.rules as unknown[] | null | undefined)?.length;
+const isIdle = ({ properties }: Feature) => !properties?.no_new_tracks && !(properties?.rules as unknown[] | null | undefined)?.length;
 
 const marksOf = (zone: Feature) => [nameOf(zone) ?? [], JSON.stringify(zone.geometry)].flat();
 

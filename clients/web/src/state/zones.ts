@@ -18,6 +18,8 @@ export interface Zone {
     name?: string;
     radius_m?: number;
     rules?: Rule[];
+    /** It is a radar mask: for all sensors, or for those named. */
+    no_new_tracks?: boolean | string[];
     min_alt_m?: number;
     max_alt_m?: number;
     schedule?: Record<string, unknown>;

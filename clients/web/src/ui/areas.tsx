@@ -63,6 +63,9 @@ function SectorRow({ sector, edit }: { sector: Sector; edit: (change: Promise<vo
   );
 }
 
+const purposeOf = ({ properties: { rules = [], no_new_tracks } }: Zone) =>
+  [...(no_new_tracks ? ['radar mask'] : []), ...rules.map(({ on }) => on)].join(', ');
+
 function viewAsZone(seen: Camera): Zone {
   const [west, south, east, north] = bboxOf(seen);
   const ring = [
@@ -110,7 +113,7 @@ function Lists() {
               <p>
                 <bdi>{zone.properties.name ?? zone.id}</bdi>
                 <small class="quiet">
-                  {zone.properties.rules?.length ? zone.properties.rules.map(({ on }) => on).join(', ') : 'no rules'}
+                  {purposeOf(zone) || 'no rules'}
                 </small>
               </p>
               <button onClick={() => ([searched.value, areasOpen.value] = [zone, false])}>Who was here?</button>

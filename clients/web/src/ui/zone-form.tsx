@@ -126,7 +126,7 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
 export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }) {
   const { edit, outcome } = useEdits();
   const properties = useSignal(zone.properties);
-  const { name = '', rules = [] } = properties.value;
+  const { name = '', rules = [], no_new_tracks: mask } = properties.value;
   const change = (changes: Zone['properties']) => (properties.value = { ...properties.peek(), ...changes });
   const id = useSignal(zone.id);
   const bounds = boundsOf(zone.properties);
@@ -157,6 +157,26 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
               // Writing the number back would drop a point that has just been typed.
               defaultValue={zone.properties.radius_m}
               onInput={(event) => change({ radius_m: event.currentTarget.valueAsNumber || undefined })}
+            />
+          </label>
+        )}
+        <p>
+          <label class="tick">
+            <input
+              type="checkbox"
+              checked={Boolean(mask)}
+              onChange={(event) => change({ no_new_tracks: event.currentTarget.checked || undefined })}
+            />
+            Radar mask: echoes here start no tracks
+          </label>
+        </p>
+        {mask && (
+          <label>
+            Only for these sensors, with commas between them
+            <input
+              placeholder="all"
+              defaultValue={Array.isArray(mask) ? mask.join(', ') : ''}
+              onInput={(event) => change({ no_new_tracks: event.currentTarget.value.match(/[^,\s]([^,]*[^,\s])?/g) ?? true })}
             />
           </label>
         )}

@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 
 /** How the world is divided between this tracker and its neighbours, which are known by number. */
@@ -43,6 +44,16 @@ public interface Territory {
 
     /** False while the neighbour has no worker, or is not taking handoffs. They would wait, and their tracks with them. */
     boolean isReachable(int neighbour);
+
+    /**
+     * Whether plots at a place may not bring a new track to the screen. It is asked only as one would appear.
+     *
+     * @param sensor null if it is not known, and then any sensor's mask counts
+     * @param altM NaN if it is not known
+     */
+    default boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
+        return false;
+    }
 
     /** Changes whenever an answer of {@link #ownerAt} does, so that answers can be cached. */
     long revision();

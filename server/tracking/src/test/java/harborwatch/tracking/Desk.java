@@ -1,5 +1,6 @@
 package harborwatch.tracking;
 
+import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellSet;
@@ -73,6 +74,9 @@ final class Desk {
 
     long revision;
     final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
+    /** By sensor, which is null if it is not known, and place. */
+    BiPredicate<@Nullable String, Position> isMasked = (_, _) -> false;
+
     Consumer<Step> onlooker = _ -> {};
 
     interface Owners {
@@ -391,6 +395,11 @@ final class Desk {
                     @Override
                     public boolean isReachable(int neighbour) {
                         return neighbour != down;
+                    }
+
+                    @Override
+                    public boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
+                        return isMasked.test(sensor, new Position().set(latE7, lonE7));
                     }
 
                     @Override

@@ -1,5 +1,6 @@
 package harborwatch.alerts.rules;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -8,13 +9,17 @@ import java.util.Map;
 public sealed interface Order {
     Collection<Rule> rules();
 
-    record Zone(String id, Shape shape, List<Rule> rules, ZoneHistory history) implements Order {
+    record Zone(String id, Shape shape, List<Rule> rules, ZoneHistory history, @Nullable Mask mask) implements Order {
+        public Zone(String id, Shape shape, List<Rule> rules, ZoneHistory history) {
+            this(id, shape, rules, history, null);
+        }
+
         public Zone(String id, Shape shape, List<Rule> rules) {
             this(id, shape, rules, ZoneHistory.NONE);
         }
 
         public Zone with(ZoneHistory other) {
-            return new Zone(id, shape, rules, other);
+            return new Zone(id, shape, rules, other, mask);
         }
     }
 

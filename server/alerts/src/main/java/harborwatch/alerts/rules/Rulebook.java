@@ -1,5 +1,6 @@
 package harborwatch.alerts.rules;
 
+import java.util.Objects;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
@@ -39,6 +40,8 @@ public final class Rulebook {
     /** Each zone under its former shapes. */
     private final ZoneIndex formerZones;
 
+    private final @Nullable ZoneIndex masks;
+
     private final long redrawnMs;
     private final Map<String, Zone> zonesById = new HashMap<>();
     private final Long2ObjectMap<Rule> rules = new Long2ObjectOpenHashMap<>();
@@ -68,6 +71,10 @@ public final class Rulebook {
                 .flatMap(zone -> zone.history().formerShapes().stream()
                         .map(former -> new Zone(zone.id(), former.shape(), List.of(), zone.history())))
                 .toList());
+        List<Zone> masking = orders.stream()
+                .flatMap(order -> order instanceof Zone zone && zone.mask() != null ? Stream.of(zone) : Stream.empty())
+                .toList();
+        masks = masking.isEmpty() ? null : new ZoneIndex(masking);
         redrawnMs = zonesById.values().stream()
                 .mapToLong(zone -> zone.history().redrawnMs())
                 .max()
@@ -158,6 +165,20 @@ public final class Rulebook {
         var found = new TreeMap<String, Zone>();
         zones.forEachNear(position, distanceM, zone -> found.put(zone.id(), zone));
         return found;
+    }
+
+    /** Whether a plot lies in a {@link Mask} of its sensor's. */
+    public boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
+        if (masks == null) {
+            return false;
+        }
+        S2Point position = Globe.atE7(latE7, lonE7);
+        var near = new ArrayList<Zone>();
+        masks.forEachNear(position, 0, near::add);
+        return near.stream()
+                .anyMatch(zone -> Objects.requireNonNull(zone.mask()).holdsFor(sensor, timeMs)
+                        && zone.shape().beyondM(altM) == 0
+                        && zone.shape().depthM(position) >= 0);
     }
 
     public boolean hasPairsJudgedNear(S2Point position, double distanceM) {

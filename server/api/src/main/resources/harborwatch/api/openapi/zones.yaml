@@ -159,6 +159,12 @@ components:
             min_alt_m: {type: number, description: 'A vessel is at 0 m, and anything else of unknown altitude counts as within. A track has clearly left by 30 m.'}
             max_alt_m: {type: number}
             schedule: {$ref: '#/components/schemas/ZoneSchedule'}
+            no_new_tracks:
+              description: >-
+                Makes the zone a mask. Plots inside are saved, but bring no new track to the screen. A list limits that to some
+                sensors, and a name that ends in `*` is a prefix. It needs level 4.
+              oneOf: [{type: boolean}, {type: array, minItems: 1, maxItems: 100, items: {type: string}}]
+              examples: [true, [radar-north, 'radar-pier*']]
             rules: {type: array, maxItems: 100, items: {$ref: '#/components/schemas/ZoneRule'}}
     ZoneSchedule:
       type: object

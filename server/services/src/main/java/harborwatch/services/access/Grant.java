@@ -1,5 +1,6 @@
 package harborwatch.services.access;
 
+import harborwatch.model.SensorPattern;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -63,7 +64,7 @@ public record Grant(
     }
 
     public boolean mayWriteAs(String sensor) {
-        return role == Role.ADMIN || sensors.stream().anyMatch(pattern -> matches(pattern, sensor));
+        return role == Role.ADMIN || sensors.stream().anyMatch(pattern -> SensorPattern.matches(pattern, sensor));
     }
 
     public String encode() {
@@ -101,11 +102,5 @@ public record Grant(
             texts.add(in.getString());
         }
         return texts;
-    }
-
-    private static boolean matches(String pattern, String sensor) {
-        return pattern.endsWith("*")
-                ? sensor.regionMatches(0, pattern, 0, pattern.length() - 1)
-                : sensor.equals(pattern);
     }
 }

@@ -1,5 +1,7 @@
 package harborwatch.services.zones;
 
+import harborwatch.alerts.rules.Mask;
+import harborwatch.alerts.rules.ZoneHistory;
 import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Limit;
 import harborwatch.alerts.rules.Order.WatchList;
@@ -36,7 +38,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads zones and watch lists. A {@link FormatException} says what is wrong with one. */
 public final class OrderJson {
+    static final String MASK = "no_new_tracks";
+
     private static final int MOST_RULES = 100;
+    private static final int MOST_MASKED_SENSORS = 100;
     private static final int MOST_IDENTITIES = 20_000;
     private static final int LONGEST_IDENTITY = 128;
     private static final List<Cause> CAUSES = Arrays.stream(Cause.values())
@@ -63,6 +68,7 @@ public final class OrderJson {
             }
         }
         Zone zone = storedZone(id, json, RuleKeys.of(id, json));
+        checkMask(new Fields(id, json).object("properties"), zone.shape());
         ShapeJson.checkDatum(new Fields(id, json));
         ShapeJson.checkDatum(new Fields(id, json).object("geometry"));
         Figure.check(zone.shape().figures());
@@ -87,7 +93,27 @@ public final class OrderJson {
             }
             rules.add(rule(ruleKeys.get(rules.size()), id, on, given, schedule));
         }
-        return new Zone(id, shape, List.copyOf(rules));
+        List<String> masked = maskedIn(properties.json().path(MASK));
+        return new Zone(id, shape, List.copyOf(rules), ZoneHistory.NONE, masked.isEmpty() ? null : new Mask(masked, schedule));
+    }
+
+    /** Releases up to 0.13.0 stored any value under that key. */
+    static List<String> maskedIn(JsonNode mask) {
+        return mask.isArray()
+                ? mask.valueStream().filter(JsonNode::isString).map(JsonNode::asString).toList()
+                : mask.booleanValue(false) ? Mask.ALL_SENSORS : List.of();
+    }
+
+    private static void checkMask(Fields properties, Shape shape) {
+        JsonNode mask = properties.json().path(MASK);
+        if (properties.has(MASK)
+                && !mask.isBoolean()
+                && (!mask.isArray() || properties.texts(MASK, MOST_MASKED_SENSORS, LONGEST_IDENTITY).isEmpty())) {
+            throw properties.wrong(MASK, "true, false, or a list of sensors' names");
+        }
+        if (!maskedIn(mask).isEmpty() && !shape.hasArea()) {
+            throw properties.wrong(MASK, "left out, since the line has no radius_m");
+        }
     }
 
     /** Checks one that is entered, and puts its identities into their form, except those that the former list has. */

@@ -14,7 +14,7 @@ public final class UnknownKeys {
     private static final Set<String> OF_FEATURE = Set.of("type", "id", "geometry", "properties", "bbox", "crs");
     private static final Set<String> OF_GEOMETRY = Set.of("type", "coordinates", "bbox", "crs");
     private static final Set<String> OF_PROPERTIES =
-            Set.of("name", "rules", "radius_m", "min_alt_m", "max_alt_m", "schedule");
+            Set.of("name", "rules", "radius_m", "min_alt_m", "max_alt_m", "schedule", OrderJson.MASK);
 
     private UnknownKeys() {}
 

@@ -1,5 +1,8 @@
 package harborwatch.stream.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.CellSet;
@@ -15,11 +18,13 @@ import java.util.stream.Stream;
 public final class ShardTerritory implements Territory {
     private final int shard;
     private final IntPredicate reachable;
+    private final Supplier<Edition> rules;
     private CellMap ownership;
     private CellMap hint;
     private long revision;
 
-    public ShardTerritory(int shard, CellMap ownership, IntPredicate reachable) {
+    public ShardTerritory(int shard, CellMap ownership, IntPredicate reachable, Supplier<Edition> rules) {
+        this.rules = rules;
         this.shard = shard;
         this.ownership = ownership;
         this.reachable = reachable;
@@ -85,6 +90,11 @@ public final class ShardTerritory implements Territory {
     @Override
     public boolean isReachable(int neighbour) {
         return reachable.test(neighbour);
+    }
+
+    @Override
+    public boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
+        return rules.get().book().isMasked(sensor, latE7, lonE7, altM, timeMs);
     }
 
     @Override
