@@ -34,6 +34,7 @@ tests:
       - {series: 'harborwatch_sensor_fault{sensor="radar",fault="bias_changed"}', values: _x31 1x40}
       - {series: 'harborwatch_feed_missing{feed="cape"}', values: 0x30 1x40}
       - {series: 'harborwatch_feed_source_fault{feed="pier",source="-",fault="silent"}', values: _x31 1x40}
+      - {series: 'harborwatch_client_tls_seconds_left{instance="a"}', values: 2e6x30 1e6x40}
       - {series: 'harborwatch_disk_size_bytes{instance="a"}', values: 1e11x71}
       - {series: 'harborwatch_disk_free_bytes{instance="a"}', values: 5e10x30 5e9x40}
       - {series: 'harborwatch_observations_lifetime_seconds', values: 10000x30 5000x40}
@@ -64,6 +65,7 @@ tests:
           - {labels: '{alertname="ControllerDown"}', value: 1}
           - {labels: '{alertname="SessionsUnchecked"}', value: 1}
           - {labels: '{alertname="ClusterUnreachable"}', value: 1}
+          - {labels: '{alertname="CertificateExpiring"}', value: 1}
           - {labels: '{alertname="DiskLow"}', value: 1}
           - {labels: '{alertname="HistoryShort"}', value: 1}
           - {labels: '{alertname="WebhookFailing"}', value: 1}

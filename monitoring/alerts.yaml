@@ -164,6 +164,13 @@ groups:
   - name: storage
     rules:
       # At 2 GiB a node begins to cut its logs early.
+      - alert: CertificateExpiring
+        expr: harborwatch_client_tls_seconds_left < 14 * 86400
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left.'
+          action: Replace the files that `https` names. The node takes them within seconds, or logs `certificate-not-renewed`.
       - alert: DiskLow
         expr: harborwatch_disk_free_bytes < 0.1 * harborwatch_disk_size_bytes or harborwatch_disk_free_bytes < 3 * 2^30
         for: 5m

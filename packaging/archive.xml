@@ -16,6 +16,9 @@
         <include>journal/**</include>
         <include>monitoring/**</include>
         <include>packaging/*.service</include>
+        <include>packaging/Containerfile</include>
+        <include>packaging/nginx.conf</include>
+        <include>packaging/statefulset.yaml</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -7,6 +7,7 @@ export interface MapSetting {
   geojson?: GeoJSON;
   tiles?: string;
   attribution?: string;
+  exercise?: boolean;
 }
 
 export interface Cluster {

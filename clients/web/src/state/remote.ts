@@ -9,6 +9,7 @@ export const searchText = signal('');
 export const correctionCount = signal(0);
 
 export const mapSetting = poll<MapSetting>(() => '/v1/map');
+export const isExercise = computed(() => mapSetting.value.reply?.exercise === true);
 export const caller = poll<{ id: string; name: string; role: string }>(() => '/v1/whoami', 5000);
 /** A partner has the live picture of one area, and nothing else. */
 export const isPartner = computed(() => caller.value.reply?.role === 'partner');

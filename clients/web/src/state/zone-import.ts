@@ -91,7 +91,8 @@ function warningOf(zones: Feature[], fate: string): string[] {
   return zones.length > 0 ? [`${fate}: ${names.join(', ')}${rest}.`] : [];
 }
 
-const isIdle = ({ properties }: Feature) => !properties?.no_new_tracks && !(properties?.rules as unknown[] | null | undefined)?.length;
+const isIdle = ({ properties }: Feature) =>
+  !properties?.no_new_tracks && !(properties?.rules as unknown[] | null | undefined)?.length;
 
 const marksOf = (zone: Feature) => [nameOf(zone) ?? [], JSON.stringify(zone.geometry)].flat();
 

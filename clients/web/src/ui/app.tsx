@@ -3,7 +3,7 @@ import { useEffect, useRef } from 'preact/hooks';
 import { mountMap } from '../map/mount';
 import { callDraft } from '../state/calls';
 import { loaded } from '../state/playback';
-import { isPartner } from '../state/remote';
+import { isExercise, isPartner } from '../state/remote';
 import { measurement } from '../state/ruler';
 import { token } from '../state/session';
 import { following, page, ruler, selectedId, settings, sketch } from '../state/store';
@@ -29,6 +29,11 @@ export function App() {
   const health = page.value === 'health';
   return (
     <>
+      {isExercise.value && (
+        <p class="exercise">
+          <strong>EXERCISE</strong> These ships and alerts are a replay. Nothing here is happening now.
+        </p>
+      )}
       <Contained name="The top bar">
         <TopBar />
       </Contained>

@@ -112,9 +112,7 @@ function Lists() {
             <li key={zone.id}>
               <p>
                 <bdi>{zone.properties.name ?? zone.id}</bdi>
-                <small class="quiet">
-                  {purposeOf(zone) || 'no rules'}
-                </small>
+                <small class="quiet">{purposeOf(zone) || 'no rules'}</small>
               </p>
               <button onClick={() => ([searched.value, areasOpen.value] = [zone, false])}>Who was here?</button>
               {supervises.value && <button onClick={() => void open(zone)}>Edit</button>}

@@ -70,7 +70,7 @@ function Form({ draft }: { draft: CallDraft }) {
   const place = parsePosition(draft.position);
   return (
     <Modal title="Report distress" onClose={close}>
-      <form class="question" onSubmit={submit}>
+      <form class="question" onSubmit={submit} onInput={() => isSending || (said.value = undefined)}>
         {draft.track ? (
           <p>
             For{' '}
@@ -92,11 +92,11 @@ function Form({ draft }: { draft: CallDraft }) {
                 onInput={(event) => draftCall({ position: event.currentTarget.value })}
               />
             </label>
+            <output class="quiet">{place && `Read as ${positionText(place)}`}</output>
             <p>
               <button type="button" onClick={point}>
                 Point on the map
-              </button>{' '}
-              <output class="quiet">{place && `Read as ${positionText(place)}`}</output>
+              </button>
             </p>
             <label>
               MMSI, if known

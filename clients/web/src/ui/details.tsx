@@ -92,7 +92,7 @@ function stateOf(track: Track, nowMs: number): { state: State; text: string; gon
       ({ sensor, last }) => sensor.startsWith(CORRECTION) && last > heardMs - ORDER_TAKES_MS,
     );
     const cause = order
-      ? ` after a correction by ${order.sensor.slice(CORRECTION.length)} at ${clockText(order.last)}`
+      ? ` after a correction by ${order.sensor.replace(/^correction:(\w{12}:)?/, '')} at ${clockText(order.last)}`
       : '';
     const text = `${stored.status === 'ended' ? `Ended${cause}` : 'No longer shown'}: ${heard}`;
     return { state: 'stale', text, gone: true };

@@ -67,7 +67,7 @@ export function Search() {
         aria-controls="matches"
         aria-expanded={tracks.length > 0 || place !== undefined}
         aria-activedescendant={`match-${active.value}`}
-        placeholder="Name, MMSI, callsign or position  ( / )"
+        placeholder="Name, MMSI or position  ( / )"
         maxLength={100}
         spellcheck={false}
         value={searchText.value}

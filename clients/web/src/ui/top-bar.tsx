@@ -4,7 +4,7 @@ import icon from '../icon.svg';
 import { fragment } from '../state/address';
 import { draftCall } from '../state/calls';
 import { leave } from '../state/leaving';
-import { caller, cluster, isPartner } from '../state/remote';
+import { caller, cluster, isExercise, isPartner } from '../state/remote';
 import { PAGES } from '../state/settings';
 import { change, helpOpen, page, paletteName, ruler, settings, status } from '../state/store';
 import { areasOpen } from './areas';
@@ -99,7 +99,7 @@ function LinkState() {
   const down = nodes.filter(({ up }) => !up).length;
   return (
     <p class="link" data-level={shown}>
-      <strong>{shown}</strong>
+      <strong>{shown === 'live' && isExercise.value ? 'exercise' : shown}</strong>
       <span class="node">{id === undefined ? new URL(node).host : `node ${id}`}</span>
       {down > 0 && <span class="problem">{down} down</span>}
       {nowMs > 0 && <time>{clockText(nowMs)}</time>}

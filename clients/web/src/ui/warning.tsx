@@ -2,6 +2,7 @@ import { computed } from '@preact/signals';
 import { clockText, countOf, durationText } from '../geo/units';
 import { alerts, unacknowledged, unheard } from '../state/alerts';
 import { frozenNow } from '../state/playback';
+import { isExercise } from '../state/remote';
 import { token } from '../state/session';
 import { soundIsBlocked } from '../state/sound';
 import { page, status } from '../state/store';
@@ -15,6 +16,7 @@ export const title = computed(() => {
   const lesser = unacknowledged.value.length - raised;
   const going = alerts.value.filter((alert) => isDistress(alert) && alert.active).length;
   const marks = [
+    isExercise.value && 'EXERCISE',
     raised > 0 ? `🆘 ${raised} DISTRESS` : going > 0 && `${going} in distress`,
     lesser > 0 && `⚠ ${countOf(lesser, 'alert').toUpperCase()}`,
     raised + lesser > 0 && soundIsBlocked.value && 'NO SOUND',

@@ -176,7 +176,9 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
             <input
               placeholder="all"
               defaultValue={Array.isArray(mask) ? mask.join(', ') : ''}
-              onInput={(event) => change({ no_new_tracks: event.currentTarget.value.match(/[^,\s]([^,]*[^,\s])?/g) ?? true })}
+              onInput={(event) =>
+                change({ no_new_tracks: event.currentTarget.value.match(/[^,\s]([^,]*[^,\s])?/g) ?? true })
+              }
             />
           </label>
         )}

@@ -23,14 +23,28 @@ async function receiver(line?: string): Promise<string> {
 }
 
 const feed = (name: string, ...sources: string[]) =>
-  desk.cluster.run('feed', '--data', desk.cluster.data, '--spool', join(desk.cluster.data, name), '--name', name, ...sources);
+  desk.cluster.run(
+    'feed',
+    '--data',
+    desk.cluster.data,
+    '--spool',
+    join(desk.cluster.data, name),
+    '--name',
+    name,
+    ...sources,
+  );
 
 test('each failing source and missing feed is shown and has one alert, though the node that judged them dies', async () => {
-  const [good, garbled, absent] = [await receiver(SOUND), await receiver(SOUND.replace('*4E', '*00')), await receiver()];
+  const [good, garbled, absent] = [
+    await receiver(SOUND),
+    await receiver(SOUND.replace('*4E', '*00')),
+    await receiver(),
+  ];
   feed('cape', good, garbled, absent);
   const doomed = feed('pier', good);
   const page = await desk.open('page=health', await desk.profile(LAPTOP), 2);
-  const rowOf = (text: string) => async () => (await page.locator('.health tr', { hasText: text }).allInnerTexts()).join();
+  const rowOf = (text: string) => async () =>
+    (await page.locator('.health tr', { hasText: text }).allInnerTexts()).join();
   await soon(rowOf(garbled)).toContain('undecodable');
   await soon(rowOf(absent)).toContain('disconnected');
   await soon(rowOf('/pier')).toContain('running');
@@ -47,7 +61,6 @@ test('each failing source and missing feed is shown and has one alert, though th
   const names = [`cape ${garbled}`, `cape ${absent}`, 'pier'].map((name) => `feed:founding admin/${name}`);
   expect(alerts.map(({ sensor }) => sensor).toSorted()).toEqual(names.toSorted());
   expect(await (await get('/metrics')).text()).toMatch(/harborwatch_feed_missing\{feed="[^"]*pier"\} 1/);
-  if (process.env.SHOT) await page.screenshot({ path: '/tmp/port/feeds.png' });
 
   const order = JSON.stringify({ sensor: 'feed:founding admin/pier', action: 'forget' });
   await desk.cluster.save('/v1/sensors', order);

@@ -13,12 +13,16 @@ test("masked echoes raise nothing through a node's death, while another sensor's
   for (const name of ['Areas', 'Edit']) await click(page, name);
   await page.getByLabel('Radar mask').check();
   await page.getByLabel('Only for these sensors').pressSequentially('pier, shore*');
-  if (process.env.SHOT) await page.screenshot({ path: '/tmp/port/mask.png' });
   await click(page, 'Save');
   await soon(textOf(page, '.areas > ul')).toContain('radar mask, enter');
   expect(await textOf(page, '.corrected')()).toBe('');
 
-  const turbines = Array.from({ length: 12 }, (_, each) => ({ sensor: 'shore-1', lat: 39, lon: 22.988 + each / 500, err_m: 8 }));
+  const turbines = Array.from({ length: 12 }, (_, each) => ({
+    sensor: 'shore-1',
+    lat: 39,
+    lon: 22.988 + each / 500,
+    err_m: 8,
+  }));
   await desk.keepReporting(...turbines);
   await desk.keepReporting({ sensor: 'camera', lat: 39.005, lon: 23, err_m: 8 });
   await soon(textOf(page, '.alarm-count')).toMatch(/^1 alert,/);

@@ -65,7 +65,6 @@ test("a slip loses no words, and a call reaches a colleague once though the offi
   await click(page, 'Raise the alert');
   await soon(textOf(page, 'dialog .problem')).toContain('not a position');
   await page.getByLabel('Position').fill('33 40.1N 118 17.4W');
-  if (process.env.SHOT) await page.screenshot({ path: '/tmp/port/form.png' });
 
   desk.cluster.signal(3, 'SIGKILL');
   await click(page, 'Raise the alert');
@@ -73,12 +72,4 @@ test("a slip loses no words, and a call reaches a colleague once though the offi
   await soon(textOf(colleague, '.alarms')).toMatch(/distress\s+entered by Clio[^]*<b>on fire[^]*33°40.100′N/i);
   await soon(textOf(page, 'dialog')).toBe('');
   expect(await alertsWith('Petrel')()).toMatchObject([{ priority: 'emergency' }]);
-  if (process.env.SHOT) {
-    await colleague
-      .locator('.alarms li', { hasText: 'Petrel' })
-      .getByRole('button', { name: 'Acknowledge' })
-      .press('Enter');
-    await colleague.waitForTimeout(2500);
-    await colleague.screenshot({ path: '/tmp/port/call.png' });
-  }
 });

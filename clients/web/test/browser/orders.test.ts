@@ -432,12 +432,12 @@ test('an import counts its zones, and gives a chosen rule to those that have non
   await upload(page, [circle('bare', 31, 20, {}), circle('ruled', 31, 20.01, { rules: [{ on: 'exit' }] })]);
   await soon(statusOf(page)).toBe('Saved. 2 zones, 1 with no rule to raise an alert.');
   await page.getByLabel('Give imported zones').selectOption('enter');
-  await upload(page, [circle('reef', 31, 20.02, {}), circle('bank', 31, 20.03, { rules: [{ on: 'exit' }] })]);
+  await upload(page, [circle('kelp', 31, 20.02, {}), circle('ledge', 31, 20.03, { rules: [{ on: 'exit' }] })]);
   await soon(statusOf(page)).toBe('Saved. 2 zones.');
-  expect([await propertiesOf('reef')(), await propertiesOf('bank')()]).toMatchObject([
+  expect([await propertiesOf('kelp')(), await propertiesOf('ledge')()]).toMatchObject([
     { rules: [{ on: 'enter' }] },
     { rules: [{ on: 'exit' }] },
   ]);
-  await upload(page, [circle('spit', 31, 20.04, { radius_m: -1 })]);
+  await upload(page, [circle('skerry', 31, 20.04, { radius_m: -1 })]);
   await soon(problemOf(page)).toContain('“Radius” (radius_m)');
 });

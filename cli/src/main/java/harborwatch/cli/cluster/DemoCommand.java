@@ -1,5 +1,8 @@
 package harborwatch.cli.cluster;
 
+import java.util.Optional;
+import harborwatch.feeds.recording.IncidentZip;
+import harborwatch.client.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.cli.UserError;
@@ -35,7 +38,7 @@ import picocli.CommandLine.Parameters;
             "Starts a local cluster and the simulator, and prints the map's address.",
             "Its data is deleted when it stops."
         },
-        footer = {"", "Examples:", "  harbor-watch demo --objects 10000", "  harbor-watch demo harbor.nmea"})
+        footer = {"", "Examples:", "  harbor-watch demo --objects 10000", "  harbor-watch demo harbor.nmea", "  harbor-watch demo incident.zip"})
 final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final int OBJECTS_PER_CORE = 1500;
@@ -50,7 +53,7 @@ final class DemoCommand implements Callable<Integer> {
             description = "Default: what suits this machine, here ${DEFAULT-VALUE}.")
     private int objects = objectsFor(Runtime.getRuntime().availableProcessors());
 
-    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A recording to replay in place of the simulator.")
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A recording or an exported incident, to replay as an exercise in place of the simulator.")
     private @Nullable Path file;
 
     @Mixin
@@ -92,14 +95,31 @@ final class DemoCommand implements Callable<Integer> {
             if (!timeline.hasNext()) {
                 throw new UserError(recording + " holds no position reports");
             }
-            start(cluster, path, Map.of("history_gib", HISTORY_GIB));
+            start(cluster, path, Map.of("history_gib", HISTORY_GIB, "exercise", "true"));
             try (HarborClient client = cluster.connect()) {
+                Optional<IncidentZip> incident = IncidentZip.at(recording);
+                if (incident.isPresent()) {
+                    loadZones(incident.get(), client);
+                }
                 FeedRun.replay(client, path.resolve("feed"), "demo", timeline);
             }
         }
         System.err.println("The replay is over; the map can still play it back. Stop with Ctrl-C.");
         Thread.currentThread().join();
         return 0;
+    }
+
+    private static void loadZones(IncidentZip incident, HarborClient client) throws IOException {
+        Optional<byte[]> zones = incident.zones();
+        try {
+            if (zones.isEmpty()) {
+                System.err.println("An earlier release exported this incident, so it has no zones. Import them under Areas.");
+            } else {
+                client.post("/v1/zones", zones.get());
+            }
+        } catch (RefusedException e) {
+            System.err.println("The incident's zones were not loaded: " + e.getMessage());
+        }
     }
 
     private void start(LocalCluster cluster, Path path, Map<String, String> settings)

@@ -39,6 +39,10 @@ final class FoundingOptions {
     private Map<String, String> settings = new LinkedHashMap<>();
 
     ClusterFolder create(Path path, List<String> hosts, Map<String, String> defaults) throws IOException {
+        return create(path, hosts, false, defaults);
+    }
+
+    ClusterFolder create(Path path, List<String> hosts, boolean samePorts, Map<String, String> defaults) throws IOException {
         var all = new LinkedHashMap<>(defaults);
         all.putAll(settings);
         return ClusterFolder.create(
@@ -47,6 +51,7 @@ final class FoundingOptions {
                         .mapToObj(index -> host(hosts.get(index), index + 1))
                         .toList(),
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+                samePorts,
                 all);
     }
 

@@ -27,12 +27,15 @@ final class InitCommand implements Callable<Integer> {
             description = "Each machine's name or address, as the others and the clients reach it.")
     private List<String> hosts = List.of();
 
+    @Option(names = "--same-ports", description = "Give every node the ports of the first, as a StatefulSet needs.")
+    private boolean samePorts;
+
     @Mixin
     private FoundingOptions founding = new FoundingOptions();
 
     @Override
     public Integer call() throws IOException {
-        ClusterFolder folder = founding.create(data, hosts, Map.of());
+        ClusterFolder folder = founding.create(data, hosts, samePorts, Map.of());
         for (int node : folder.nodes()) {
             System.out.println(howToStart(folder, node, hosts.get(node - 1)));
         }

@@ -1,5 +1,9 @@
 package harborwatch.cli.cluster;
 
+import picocli.CommandLine.Option;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
+import harborwatch.cli.UserError;
 import harborwatch.node.Node;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
@@ -27,10 +31,20 @@ final class NodeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The node's YAML file, as init, add or cluster wrote it.")
     private Path file = Path.of("");
 
+    @Option(
+            names = "--state",
+            paramLabel = "DIR",
+            description = "Where the node writes its data and all else, if the file's own folder is read-only.")
+    private @Nullable Path state;
+
     @Override
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
-        NodeConfig config = NodeFile.read(file);
+        NodeConfig config = state == null ? NodeFile.read(file) : NodeFile.read(file, state);
+        Path pidFolder = config.pidFile().resolveSibling("");
+        if (!Files.isWritable(Files.exists(config.pidFile()) ? config.pidFile() : pidFolder)) {
+            throw new UserError("cannot write in " + pidFolder + "; name a folder that this user can write in with --state");
+        }
         HeapPages.fetchInBackground(config.nodesOnThisHost());
         CompilerPriority.lower(Runtime.getRuntime().availableProcessors() / config.nodesOnThisHost());
         var node = new Node(config, NodeCommand::halt);

@@ -64,6 +64,11 @@ final class FeedCommand implements Callable<Integer> {
             description = "Names this feed in Health and in alerts. Default: this machine's name, and a code for the sources.")
     private @Nullable String name;
 
+    @Option(
+            names = ReplayGuard.OPTION,
+            description = "Replay a file even into a cluster that has had other reports in the last ten minutes.")
+    private boolean mixes;
+
     @Mixin
     private FormatOptions options = new FormatOptions();
 
@@ -122,12 +127,20 @@ final class FeedCommand implements Callable<Integer> {
         String path = file.toRealPath().toString();
         String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
         // A recording can wait, so a wrong address ends the command at once. Unanswered reports cannot.
-        if (!Feed.hasUnanswered(spoolFor(path))) {
-            client.awaitNode();
-            client.get("/v1/whoami");
-        }
-        try (Timeline timeline = options.timeline(file)) {
-            return FeedRun.replay(client, spoolFor(path), source, timeline);
+        try (var guard = new ReplayGuard(StateOption.usualPath("replay", cluster.identity()))) {
+            if (!Feed.hasUnanswered(spoolFor(path)) || !(mixes || guard.hasAdmitted())) {
+                client.awaitNode();
+                client.get("/v1/whoami");
+                if (!mixes) {
+                    guard.check(client);
+                }
+            }
+            try (Timeline timeline = options.timeline(file)) {
+                if (!mixes) {
+                    guard.markAsReplaying();
+                }
+                return FeedRun.replay(client, spoolFor(path), source, timeline);
+            }
         }
     }
 

@@ -29,7 +29,12 @@ final class LauncherTest {
 
     LauncherTest(@TempDir Path root) throws IOException {
         this.root = root;
-        launcher = Files.copy(Path.of("../harbor-watch"), root.resolve("run"), StandardCopyOption.COPY_ATTRIBUTES);
+        launcher = layOutRelease(root);
+    }
+
+    /** Returns its launcher. */
+    static Path layOutRelease(Path root) throws IOException {
+        Path launcher = Files.copy(Path.of("../harbor-watch"), root.resolve("run"), StandardCopyOption.COPY_ATTRIBUTES);
         Path lib = Files.createDirectory(root.resolve("lib"));
         for (String part : List.of("classes/jvm.options", "classes/node.options", "lib/native")) {
             Path built = Path.of("target", part).toAbsolutePath();
@@ -44,6 +49,7 @@ final class LauncherTest {
                                 .map(entry -> Path.of(entry).toUri().toString())
                                 .collect(Collectors.joining(" ")));
         new JarOutputStream(Files.newOutputStream(lib.resolve("all.jar")), manifest).close();
+        return launcher;
     }
 
     @Test

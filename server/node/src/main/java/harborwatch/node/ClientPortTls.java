@@ -1,5 +1,15 @@
 package harborwatch.node;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.nio.file.Files;
+import java.security.cert.X509Certificate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.tls.Pem;
 import io.vertx.core.Vertx;
@@ -14,32 +24,110 @@ import java.security.SignatureException;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 
-/** The certificate that a node shows to clients. */
+/** The certificate that a node shows to clients. The operator's own is read again when its files change. Thread-safe. */
 final class ClientPortTls {
-    private ClientPortTls() {}
+    static final long REVIEW_EVERY_MS = 2_000;
+
+    private static final Logger log = LoggerFactory.getLogger(ClientPortTls.class);
+    private static final Duration WARN_BEFORE = Duration.ofDays(14);
+    private static final Duration WARN_EVERY = Duration.ofHours(6);
+
+    private record Keys(PemKeyCertOptions options, Instant starts, Instant expires) {}
+
+    private final Optional<NodeConfig.Https> files;
+    private final Vertx vertx;
+    private final InstantSource clock;
+    private volatile @Nullable Keys keys;
+    private Instant warnAgain = Instant.MIN;
+    private String lastFault = "";
+
+    ClientPortTls(NodeConfig config, Vertx vertx, InstantSource clock) throws IOException {
+        this.vertx = vertx;
+        this.clock = clock;
+        files = config.https();
+        if (files.isPresent()) {
+            keys = operators(files.get(), null);
+        } else if (config.advertisesTls()) {
+            X509Certificate own = config.credentials().certificate();
+            var options = new PemKeyCertOptions()
+                    .setCertValue(Buffer.buffer(Pem.of(own)))
+                    .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
+            keys = new Keys(options, own.getNotBefore().toInstant(), own.getNotAfter().toInstant());
+        }
+        warnOfExpiry();
+    }
 
     /** Null if the node serves plain HTTP. */
-    static @Nullable KeyCertOptions of(NodeConfig config, Vertx vertx) throws IOException {
-        if (config.https().isPresent()) {
-            return operators(config.https().get(), vertx);
+    @Nullable
+    KeyCertOptions keys() {
+        Keys now = keys;
+        return now == null ? null : now.options;
+    }
+
+    Optional<String> whyNotReady() {
+        return expiry().filter(clock.instant()::isAfter).map(time -> "this node's certificate expired at " + time);
+    }
+
+    void measureIn(PrometheusRegistry metrics) {
+        GaugeWithCallback.builder()
+                .name("harborwatch_client_tls_seconds_left")
+                .help("Until the certificate that clients see expires. Infinite without TLS.")
+                .callback(gauge -> gauge.call(expiry().map(time -> (double) Duration.between(clock.instant(), time).toSeconds())
+                        .orElse(Double.POSITIVE_INFINITY)))
+                .register(metrics);
+    }
+
+    /** Gives the new keys if the files have changed. Faulty ones, as in the middle of a renewal, change nothing. It blocks. */
+    synchronized Optional<KeyCertOptions> review() {
+        warnOfExpiry();
+        try {
+            Keys read = files.isEmpty() ? keys : operators(files.get(), keys);
+            if (read == null || read.equals(keys)) {
+                lastFault = "";
+                return Optional.empty();
+            }
+            if (clock.instant().isBefore(read.starts) || clock.instant().isAfter(read.expires)) {
+                throw new IOException("the new one is valid only from %s to %s".formatted(read.starts, read.expires));
+            }
+            log.info("certificate-renewed expires={}", read.expires);
+            keys = read;
+            return Optional.of(read.options);
+        } catch (IOException e) {
+            if (!lastFault.equals(e.toString())) {
+                log.warn("certificate-not-renewed detail=\"{}; the one before stays in use\"", e.getMessage());
+            }
+            lastFault = e.toString();
+            return Optional.empty();
         }
-        if (!config.advertisesTls()) {
-            return null;
-        }
-        return new PemKeyCertOptions()
-                .setCertValue(Buffer.buffer(Pem.of(config.credentials().certificate())))
-                .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
+    }
+
+    private Optional<Instant> expiry() {
+        return Optional.ofNullable(keys).map(Keys::expires);
+    }
+
+    private void warnOfExpiry() {
+        Instant now = clock.instant();
+        expiry().filter(time -> now.isAfter(warnAgain) && now.isAfter(time.minus(WARN_BEFORE))).ifPresent(time -> {
+            log.warn("certificate-expires at={} detail=\"no client can connect after that; replace its files\"", time);
+            warnAgain = now.plus(WARN_EVERY);
+        });
     }
 
     /** With another certificate's key the node would start, and fail every client's handshake. */
-    private static KeyCertOptions operators(NodeConfig.Https files, Vertx vertx) throws IOException {
+    private Keys operators(NodeConfig.Https paths, @Nullable Keys known) throws IOException {
         var options = new PemKeyCertOptions()
-                .setCertPath(files.certificateFile().toString())
-                .setKeyPath(files.keyFile().toString());
+                .setCertValue(Buffer.buffer(Files.readAllBytes(paths.certificateFile())))
+                .setKeyValue(Buffer.buffer(Files.readAllBytes(paths.keyFile())));
+        if (known != null && known.options.getCertValue().equals(options.getCertValue()) && known.options.getKeyValue().equals(options.getKeyValue())) {
+            return known;
+        }
         boolean paired;
+        X509Certificate[] chain;
         try {
-            var keys = (X509KeyManager) options.getKeyManagerFactory(vertx).getKeyManagers()[0];
-            paired = isPair(keys, options.loadKeyStore(vertx).aliases().nextElement());
+            var manager = (X509KeyManager) options.getKeyManagerFactory(vertx).getKeyManagers()[0];
+            String alias = options.loadKeyStore(vertx).aliases().nextElement();
+            paired = isPair(manager, alias);
+            chain = manager.getCertificateChain(alias);
         } catch (Exception e) {
             throw new IOException(
                     "https: certificate_file must hold a PEM certificate, and key_file its PEM key without a password ("
@@ -47,10 +135,10 @@ final class ClientPortTls {
                     e);
         }
         if (!paired) {
-            throw new IOException("https.key_file: " + files.keyFile() + " is not the key of the first certificate in "
-                    + files.certificateFile());
+            throw new IOException("https.key_file: " + paths.keyFile() + " is not the key of the first certificate in "
+                    + paths.certificateFile());
         }
-        return options;
+        return new Keys(options, chain[0].getNotBefore().toInstant(), chain[0].getNotAfter().toInstant());
     }
 
     private static boolean isPair(X509KeyManager keys, String alias) throws GeneralSecurityException {

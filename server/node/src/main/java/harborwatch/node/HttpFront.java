@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import io.vertx.core.file.FileSystemOptions;
 import harborwatch.services.sensors.FeedBoard;
 import harborwatch.api.sensors.FeedEndpoints;
 import harborwatch.api.access.SignInEndpoints;
@@ -100,6 +101,8 @@ final class HttpFront implements AutoCloseable {
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setPreferNativeTransport(true)
+            // Its cache of files would need a writable temporary folder.
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false))
             .setEventLoopPoolSize(Math.max(ApiServer.EVENT_LOOPS, VertxOptions.DEFAULT_EVENT_LOOP_POOL_SIZE)));
     private final PrometheusRegistry metrics;
     private final Limits limits;
@@ -118,6 +121,7 @@ final class HttpFront implements AutoCloseable {
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("pauses").daemon().factory());
 
+    private final ClientPortTls tls;
     private final WebhookSender webhooks;
     private final ArchiveKeeper archive;
     private final History history;
@@ -144,6 +148,8 @@ final class HttpFront implements AutoCloseable {
         this.config = config;
         this.cluster = cluster;
         this.foundingToken = foundingToken;
+        tls = new ClientPortTls(config, vertx, InstantSource.system());
+        tls.measureIn(metrics);
         tokens = new Tokens(foundingToken, contact, clock);
 
         var sessions = new Sessions(cluster.controller(), tokens, clock);
@@ -253,6 +259,7 @@ final class HttpFront implements AutoCloseable {
                         data.names(),
                         auditEvents,
                         cluster.controller(),
+                        data.rules(),
                         clock),
                 new PassageEndpoint(data.history(), data.names()),
                 sectors,
@@ -268,7 +275,7 @@ final class HttpFront implements AutoCloseable {
                         clock),
                 new ClusterEndpoints(cluster, clock),
                 new AdminEndpoints(cluster, overflow::doWithout),
-                new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution()),
+                new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution(), chart.isExercise()),
                 new TokenEndpoints(tokens, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, sectors::leaveAll),
                 auditLog,
@@ -276,6 +283,7 @@ final class HttpFront implements AutoCloseable {
                 new MonitoringEndpoints(
                         metrics,
                         () -> ClusterStatus.whyNotReady(cluster)
+                                .or(tls::whyNotReady)
                                 .or(warmUp::whyNotReady)
                                 .or(contact::whyNotReady)
                                 .or(cluster::whyAWorkerIsOutOfReach),
@@ -290,8 +298,10 @@ final class HttpFront implements AutoCloseable {
                 .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
                 .toList();
         var api = new ApiConfig(
-                address.host(), address.port(), ClientPortTls.of(config, vertx), this::nodeUrls, tileOrigins, limits);
-        server = ApiServer.start(vertx, api, tokens, metrics, endpoints);
+                address.host(), address.port(), tls.keys(), this::nodeUrls, tileOrigins, limits);
+        ApiServer started = ApiServer.start(vertx, api, tokens, metrics, endpoints);
+        server = started;
+        vertx.setPeriodic(ClientPortTls.REVIEW_EVERY_MS, _ -> vertx.executeBlocking(tls::review).onSuccess(renewed -> renewed.ifPresent(started::useKeys)));
         vertx.setPeriodic(SensorAlarm.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());

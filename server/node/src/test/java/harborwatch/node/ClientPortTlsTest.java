@@ -1,5 +1,10 @@
 package harborwatch.node;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import harborwatch.node.tls.Authority;
+import harborwatch.node.tls.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,12 +67,44 @@ final class ClientPortTlsTest {
                 "https: {certificate_file: own.pem, key_file: own.key}\n",
                 StandardOpenOption.APPEND);
         NodeConfig config = folder.config(1);
-        assertThat(ClientPortTls.of(config, vertx)).isNotNull();
+        assertThat(new ClientPortTls(config, vertx, InstantSource.system()).keys()).isNotNull();
 
         Files.writeString(key, Pem.of(config.credentials().key()));
-        assertThatThrownBy(() -> ClientPortTls.of(config, vertx)).hasMessageContaining("is not the key of");
+        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system())).hasMessageContaining("is not the key of");
 
         Files.writeString(key, "nonsense");
-        assertThatThrownBy(() -> ClientPortTls.of(config, vertx)).hasMessageContaining("without a password");
+        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system())).hasMessageContaining("without a password");
+    }
+
+    @Test
+    void aRenewalIsTakenOnlyWhenItIsWholeAndValidAndAnExpiredCertificateIsNotReady() throws IOException {
+        Files.writeString(folder.nodeFile(1), "https: {certificate_file: own.pem, key_file: own.key}\n", StandardOpenOption.APPEND);
+        Instant longAgo = Instant.now().minus(Duration.ofDays(21 * 365));
+        install(issuedAt(longAgo), true);
+        var tls = new ClientPortTls(folder.config(1), vertx, InstantSource.system());
+        assertThat(tls.whyNotReady()).get().asString().contains("expired");
+        assertThat(tls.review()).isEmpty();
+
+        Credentials renewed = issuedAt(Instant.now());
+        install(renewed, false);
+        assertThat(tls.review()).isEmpty();
+        install(renewed, true);
+        assertThat(tls.review()).isPresent();
+        assertThat(tls.review()).isEmpty();
+
+        install(issuedAt(longAgo), true);
+        assertThat(tls.review()).isEmpty();
+        assertThat(tls.whyNotReady()).isEmpty();
+    }
+
+    private static Credentials issuedAt(Instant time) {
+        return Authority.create(time).issue(1, "north", time);
+    }
+
+    private void install(Credentials issued, boolean withKey) throws IOException {
+        Files.writeString(folder.path().resolve("own.pem"), Pem.of(issued.certificate()));
+        if (withKey) {
+            Files.writeString(folder.path().resolve("own.key"), Pem.of(issued.key()));
+        }
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.feeds.recording;
 
+import java.util.Optional;
 import harborwatch.feeds.AnyFormat;
 import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
@@ -25,7 +26,7 @@ import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of sensor messages, gzipped if its name ends in .gz.
+ * A file of sensor messages, gzipped if its name ends in .gz, or an exported incident if it ends in .zip.
  *
  * @param format null to tell it from the file
  */
@@ -61,6 +62,11 @@ public record Recording(Path file, @Nullable Format format, DecodeOptions option
 
     /** Unlike a channel's stream, a file's also reads pipes such as /dev/stdin. */
     private InputStream open(Sink sink) throws IOException {
+        Optional<IncidentZip> incident = IncidentZip.at(file);
+        if (incident.isPresent()) {
+            incident.get().names().forEach(sink::onName);
+            return incident.get().observations();
+        }
         var in = new FileInputStream(file.toFile());
         if (!file.toString().endsWith(".gz")) {
             return in;

@@ -1,5 +1,12 @@
 package harborwatch.api.history;
 
+import java.util.Iterator;
+import java.util.TreeMap;
+import com.google.common.collect.Maps;
+import harborwatch.control.registry.Tables;
+import harborwatch.services.zones.OrderListing;
+import harborwatch.services.zones.Shelf;
+import harborwatch.services.zones.Editions;
 import com.google.common.collect.Streams;
 import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.http.Access;
@@ -69,6 +76,7 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     private final NameDirectory names;
     private final AuditStore auditEvents;
     private final Holds holds;
+    private final Editions editions;
     private final InstantSource clock;
     private final Permits bundles = new Permits(1);
 
@@ -79,6 +87,7 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
             NameDirectory names,
             AuditStore auditEvents,
             Registry registry,
+            Editions editions,
             InstantSource clock) {
         this.history = history;
         this.alerts = alerts;
@@ -86,6 +95,7 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
         this.names = names;
         this.auditEvents = auditEvents;
         this.clock = clock;
+        this.editions = editions;
         holds = new Holds(registry);
     }
 
@@ -132,6 +142,12 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
                         .toList(),
                 NoteEndpoints.allIn(holds.registry()).toList(),
                 zone -> ZoneEndpoints.nameOf(holds.registry(), zone));
+    }
+
+    @Override
+    public Iterator<byte[]> zones(Bbox box) {
+        var near = new TreeMap<>(Maps.filterKeys(holds.registry().table(Tables.ORDERS), key -> Shelf.ZONES.has(key) && editions.mayMeet(key, box)));
+        return new OrderListing(OrderListing.OF_ZONES, near.values(), near.size());
     }
 
     /** A note too many is better than no bundle while the archive is away. */

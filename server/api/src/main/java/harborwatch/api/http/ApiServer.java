@@ -1,5 +1,7 @@
 package harborwatch.api.http;
 
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Tokens;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -54,9 +56,11 @@ public final class ApiServer implements AutoCloseable {
     private final long timer;
     private final List<HttpServer> listeners;
     private final Subscriptions subscriptions;
+    private final ServerSSLOptions tls;
 
     private ApiServer(
-            Vertx vertx, String deployment, long timer, List<HttpServer> listeners, Subscriptions subscriptions) {
+            Vertx vertx, String deployment, long timer, List<HttpServer> listeners, Subscriptions subscriptions, ServerSSLOptions tls) {
+        this.tls = tls;
         this.timer = timer;
         this.vertx = vertx;
         this.deployment = deployment;
@@ -106,11 +110,17 @@ public final class ApiServer implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-            return new ApiServer(vertx, deployment, timer, listeners, subscriptions);
+            return new ApiServer(vertx, deployment, timer, listeners, subscriptions, options.getSslOptions());
         } catch (CompletionException e) {
             throw new IOException(
                     "cannot serve HTTP on %s:%d: %s".formatted(config.host(), config.port(), e.getCause()), e);
         }
+    }
+
+    /** For new connections. Those that are open go on. */
+    public void useKeys(KeyCertOptions keys) {
+        listeners.forEach(server -> server.updateSSLOptions(tls.copy().setKeyCertOptions(keys), true)
+                .onFailure(failure -> LOG.error("certificate-not-used", failure)));
     }
 
     public int port() {

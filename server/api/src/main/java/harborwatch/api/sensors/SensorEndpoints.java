@@ -1,5 +1,7 @@
 package harborwatch.api.sensors;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import harborwatch.services.sensors.FeedBoard;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.http.Access;
@@ -49,6 +51,8 @@ public final class SensorEndpoints implements Endpoints {
 
     private record Judged(
             @JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
+
+    private record Traffic(@Nullable Long silentMs) {}
 
     private record Reply(
             long time,
@@ -132,6 +136,7 @@ public final class SensorEndpoints implements Endpoints {
                     reply.sensors.stream()
                             .filter(one -> one.faults.contains("silent"))
                             .map(Judged::health),
+                    reply.sensors.stream().map(Judged::health).collect(Collectors.toMap(SensorHealth::sensor, one -> one)),
                     feeds.all(),
                     reply.time);
             return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
@@ -152,7 +157,12 @@ public final class SensorEndpoints implements Endpoints {
                                 Replies.IN_TURN,
                                 () -> Json.MAPPER.writeValueAsBytes(reply),
                                 json -> Replies.bytes(request, "application/json", json))));
+        routes.get("/v1/traffic", Access.WRITE, request -> Replies.when(request, shared(), reply -> Replies.json(request, trafficIn(reply))));
         routes.post("/v1/sensors", Access.MANAGE, this::change);
+    }
+
+    private static Traffic trafficIn(Reply reply) {
+        return new Traffic(reply.sensors.stream().flatMap(one -> Stream.ofNullable(one.health.silentMs())).min(Long::compare).orElse(null));
     }
 
     private void change(RoutingContext request) {

@@ -1,5 +1,7 @@
 package harborwatch.api.standards;
 
+import java.util.Objects;
+import io.vertx.core.net.HostAndPort;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.api.http.Access;
@@ -138,7 +140,9 @@ public final class OgcEndpoints implements Endpoints {
     private static OgcDocuments documents(RoutingContext request) {
         boolean secure =
                 request.request().isSSL() || "https".equals(request.request().getHeader("X-Forwarded-Proto"));
-        return new OgcDocuments(
-                (secure ? "https://" : "http://") + request.request().authority());
+        // Each proxy adds its own after the first.
+        String forwarded = Objects.toString(request.request().getHeader("X-Forwarded-Host"), "").replaceFirst(",.*", "").strip();
+        HostAndPort host = forwarded.isEmpty() ? null : HostAndPort.parseAuthority(forwarded, -1);
+        return new OgcDocuments((secure ? "https://" : "http://") + (host == null ? request.request().authority() : host));
     }
 }

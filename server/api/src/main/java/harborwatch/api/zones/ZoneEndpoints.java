@@ -75,7 +75,7 @@ public final class ZoneEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        add(routes, "/v1/zones", "zone", Shelf.ZONES, "{\"type\":\"FeatureCollection\",\"features\":[");
+        add(routes, "/v1/zones", "zone", Shelf.ZONES, OrderListing.OF_ZONES);
         add(routes, "/v1/watchlists", "list", Shelf.WATCH_LISTS, "{\"watchlists\":[");
         routes.post("/v1/zones", Access.CORRECT, MOST_BODY_BYTES, this::putAll);
     }

@@ -189,6 +189,7 @@ paths:
                   geojson: {type: [object, 'null']}
                   tiles: {type: [string, 'null'], description: 'A URL with {z}, {x} and {y}.'}
                   attribution: {type: [string, 'null']}
+                  exercise: {type: boolean, description: 'Its tracks are not real, and the console says so.', examples: [false]}
         default: {$ref: '#/components/responses/Error'}
   /v1/nodes/{id}:
     delete:

@@ -14,6 +14,18 @@ paths:
                   more: {type: boolean, description: "Some are left out: a sensor had over 16, or over 500 sensors had any."}
                   bearings: {type: array, items: {$ref: '#/components/schemas/Observation'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Whether any sensor reports to this cluster. A sender asks before it replays a recording.
+      responses:
+        '200':
+          description: '`silent_ms` is the time since the last report of any sensor. It is absent if none is known.'
+          content:
+            application/json:
+              schema: {type: object, properties: {silent_ms: {type: integer, format: int64}}}
+              example: {silent_ms: 250}
+        default: {$ref: '#/components/responses/Error'}
   /v1/feeds:
     get:
       operationId: listFeeds

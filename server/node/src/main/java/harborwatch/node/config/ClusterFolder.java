@@ -51,12 +51,21 @@ public record ClusterFolder(Path path) {
      */
     public static ClusterFolder create(Path path, List<Host> hosts, int basePort, Map<String, ?> settings)
             throws IOException {
+        return create(path, hosts, basePort, false, settings);
+    }
+
+    /** With {@code samePorts}, every node has those of the first, as like containers need. */
+    public static ClusterFolder create(Path path, List<Host> hosts, int basePort, boolean samePorts, Map<String, ?> settings)
+            throws IOException {
+        if (samePorts && hosts.stream().map(Host::name).distinct().count() < hosts.size()) {
+            throw new FormatException("nodes on one host cannot have the same ports");
+        }
         var folder = new ClusterFolder(path);
         if (folder.exists()) {
             throw new IOException(path + " already holds a cluster");
         }
         var members = new ArrayList<Member>();
-        hosts.forEach(host -> members.add(member(members.size() + 1, host, basePort)));
+        hosts.forEach(host -> members.add(member(members.size() + 1, host, samePorts ? basePort - members.size() : basePort)));
         ObjectNode template = NodeFile.YAML.createObjectNode();
         Stream.of("id", "data", "pid_file", "listen", "nodes").forEach(template::putNull);
         String token = Tokens.mint();
@@ -96,7 +105,9 @@ public record ClusterFolder(Path path) {
             members.add(config(node).self());
         }
         int id = ids(true).getLast() + 1;
-        members.add(member(id, host, basePort()));
+        int port = config(known.getFirst()).listen().http().port();
+        boolean hasSamePorts = known.size() > 1 && config(known.getLast()).listen().http().port() == port;
+        members.add(member(id, host, hasSamePorts ? port - id : basePort()));
         var template = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
         template.remove(List.of("replaces", "https"));
         if (replaces != 0) {
@@ -272,7 +283,7 @@ public record ClusterFolder(Path path) {
                 .put("authority", Pem.of(issued.authority()))
                 .put("certificate", Pem.of(issued.certificate()))
                 .put("key", Pem.of(issued.key()));
-        var _ = NodeFile.parse(file, nodeFile(self.id()));
+        var _ = NodeFile.parse(file, nodeFile(self.id()), path);
         writePrivate(nodeFile(self.id()), NodeFile.YAML.writeValueAsString(file));
     }
 

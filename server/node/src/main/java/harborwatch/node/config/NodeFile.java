@@ -54,8 +54,13 @@ public final class NodeFile {
 
     /** Throws {@link FormatException}, naming the file and the key, if anything in it is wrong. */
     public static NodeConfig read(Path file) throws IOException {
+        return read(file, file.toAbsolutePath().resolveSibling("."));
+    }
+
+    /** The paths of what the node writes are relative to {@code state}. */
+    public static NodeConfig read(Path file, Path state) throws IOException {
         try {
-            return parse(tree(file), file);
+            return parse(tree(file), file, state);
         } catch (FormatException e) {
             throw new FormatException(file + ": " + e.getMessage());
         }
@@ -77,7 +82,8 @@ public final class NodeFile {
         }
     }
 
-    static NodeConfig parse(JsonNode tree, Path file) {
+    static NodeConfig parse(JsonNode tree, Path file, Path state) {
+        Function<String, Path> written = text -> state.toAbsolutePath().resolve(text).normalize();
         Function<String, Path> path =
                 text -> file.toAbsolutePath().resolveSibling(text).normalize();
         var top = new Section(
@@ -85,19 +91,19 @@ public final class NodeFile {
                 "",
                 "id data pid_file listen nodes founders replaces cell_level shards_per_node copies tick_ms"
                         + " spare_shards_per_node serve_in_minority rebuild_after_s history_hours history_gib archive"
-                        + " archive_observation_days archive_trail_days map https admin_token_sha256 tls");
+                        + " archive_observation_days archive_trail_days map exercise https admin_token_sha256 tls");
         int id = top.required("id", whole(1, MAX_NODE_ID));
         int founders = top.required("founders", whole(1, MAX_NODE_ID));
         // Files of releases up to 0.5.0 have a "log" address here and for each node, which is no longer used.
         Section listen = top.section("listen", "http peers log");
-        Path data = top.required("data", path);
+        Path data = top.required("data", written);
         Optional<NodeConfig.Https> https =
                 https(top.section("https", "certificate_file key_file"), path.andThen(NodeFile::readable));
         return new NodeConfig(
                 id,
                 data,
-                top.required("pid_file", path),
-                path.apply(file.getFileName() + ".founded"),
+                top.required("pid_file", written),
+                written.apply(file.getFileName() + ".founded"),
                 new NodeConfig.Listen(
                         listen.required("http", Address::parse), listen.required("peers", Address::parse)),
                 nodes(top, id, founders).stream()
@@ -105,16 +111,17 @@ public final class NodeFile {
                         .toList(),
                 founders,
                 top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
-                top.optional(
-                                "serve_in_minority",
-                                matching("true|false", "true or false").andThen(Boolean::valueOf))
-                        .orElse(false),
+                flag(top, "serve_in_minority"),
                 tuning(top),
                 archive(top),
-                chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable)),
+                chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable), flag(top, "exercise")),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
                 credentials(top.section("tls", "authority certificate key"), id),
                 https);
+    }
+
+    private static boolean flag(Section top, String key) {
+        return top.optional(key, matching("true|false", "true or false").andThen(Boolean::valueOf)).orElse(false);
     }
 
     /** A node with the operator's certificate serves only TLS, on loopback too. */
@@ -179,11 +186,11 @@ public final class NodeFile {
         return Boolean.getBoolean(CROWDED_PROPERTY) ? CROWDED_TICK_MS : (int) ShardConfig.DEFAULT_TICK_MS;
     }
 
-    private static NodeConfig.Chart chart(Section map, Function<String, Path> file) {
+    private static NodeConfig.Chart chart(Section map, Function<String, Path> file, boolean isExercise) {
         return new NodeConfig.Chart(
                 map.optional("geojson", file),
                 map.optional("tiles", matching("https?://[\\w.:-]+/\\S*", "like https://host/{z}/{x}/{y}.png")),
-                map.optional("attribution", Function.identity()));
+                map.optional("attribution", Function.identity()), isExercise);
     }
 
     private static Credentials credentials(Section tls, int id) {

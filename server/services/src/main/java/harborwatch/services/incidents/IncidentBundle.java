@@ -1,5 +1,7 @@
 package harborwatch.services.incidents;
 
+import java.util.Iterator;
+import harborwatch.services.zones.OrderListing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -61,6 +63,7 @@ import org.jspecify.annotations.Nullable;
 /** All that is known of an area and a period, as a zip file with checksums and a page that plays it. Its methods block. */
 public final class IncidentBundle {
     public static final String CHECKSUMS = "SHA256SUMS";
+    public static final String ZONES = "zones.geojson";
     public static final String ABOUT = "incident.json";
 
     private static final int MOST_ALERTS = 50_000;
@@ -82,6 +85,11 @@ public final class IncidentBundle {
         /** Whether a track's last identity is one of some. */
         default boolean mayHaveBorne(long track, Set<String> identities) {
             return false;
+        }
+
+        /** The parts of a FeatureCollection of those that may touch a box, as they are now. Only a cluster has any. */
+        default Iterator<byte[]> zones(Bbox box) {
+            return new OrderListing(OrderListing.OF_ZONES, List.of(), 0);
         }
 
         /** Only a cluster has any. */
@@ -232,6 +240,11 @@ public final class IncidentBundle {
         add(zip, "alerts.jsonl", out -> writeJsonLines(out, alerts.stream()));
         add(zip, "actions.jsonl", out -> writeJsonLines(out, actions.stream()));
         add(zip, "names.jsonl", out -> writeJsonLines(out, identities.stream().flatMap(this::namesOf)));
+        add(zip, ZONES, out -> {
+            for (Iterator<byte[]> parts = source.zones(extent.box()); parts.hasNext(); ) {
+                out.write(parts.next());
+            }
+        });
         var about = new About(
                 Holds.edgesOf(extent.box()),
                 extent.period().from(),

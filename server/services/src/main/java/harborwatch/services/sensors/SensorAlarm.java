@@ -1,6 +1,7 @@
 package harborwatch.services.sensors;
 
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import harborwatch.services.sensors.FeedHealth.Trouble;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.stream.gateway.AlertDesk;
@@ -16,6 +17,9 @@ public final class SensorAlarm {
 
     /** In a storm, sound feeds fall silent for up to 40 s. */
     public static final long DEAD_AFTER_MS = 45_000;
+
+    /** Two of a feed's intervals. */
+    private static final long REPORTED_WITHIN_MS = 10_000;
 
     private final AlertDesk desk;
     private long listenedMs;
@@ -37,23 +41,22 @@ public final class SensorAlarm {
     }
 
     /** Each call says all, so one that fails needs no repeat. */
-    public void tell(Stream<SensorHealth> silent, List<FeedHealth> feeds, long nowMs) {
+    public void tell(Stream<SensorHealth> silent, Map<String, SensorHealth> all, List<FeedHealth> feeds, long nowMs) {
         if (!hasListenedLongEnough(nowMs)) {
             return;
         }
         var lastHeard = new TreeMap<String, Long>();
         silent.forEach(sensor -> lastHeard.put(sensor.sensor(), nowMs - silenceOf(sensor)));
-        Set<String> silentSensors = Set.copyOf(lastHeard.keySet());
         var reasons = new TreeMap<String, String>();
-        // One cause has one alert: that of its only sensor, or else its own in place of all its sensors'.
+        // One cause has one alert: that of its only sensor, or else its own in place of those of the sensors that it has silenced.
         for (Trouble trouble : feeds.stream().flatMap(feed -> feed.troubles().stream()).toList()) {
-            if (trouble.sensors().size() == 1 && silentSensors.containsAll(trouble.sensors())) {
-                reasons.put(trouble.sensors().getFirst(), trouble.words());
-            } else {
-                trouble.sensors().forEach(lastHeard::remove);
-                lastHeard.put(trouble.name(), nowMs - trouble.forMs());
-                reasons.put(trouble.name(), trouble.words());
-            }
+            List<String> silenced = trouble.sensors().stream()
+                    .filter(sensor -> silenceOf(all.get(sensor)) >= trouble.forMs() - REPORTED_WITHIN_MS)
+                    .toList();
+            silenced.forEach(lastHeard::remove);
+            String name = trouble.sensors().size() == 1 && silenced.size() == 1 ? silenced.getFirst() : trouble.name();
+            lastHeard.put(name, nowMs - trouble.forMs());
+            reasons.put(name, trouble.words());
         }
         lastHeard.values().removeIf(heardMs -> nowMs - heardMs <= DEAD_AFTER_MS);
         var _ = desk.submit(List.of(new DeadSensors(lastHeard, reasons)));
@@ -63,7 +66,7 @@ public final class SensorAlarm {
         return nowMs - listeningSinceMs >= DEAD_AFTER_MS;
     }
 
-    private static long silenceOf(SensorHealth sensor) {
-        return Objects.requireNonNullElse(sensor.traffic().silentMs(), 0L);
+    private static long silenceOf(@Nullable SensorHealth sensor) {
+        return sensor == null ? 0 : Objects.requireNonNullElse(sensor.silentMs(), 0L);
     }
 }

@@ -32,6 +32,11 @@ public record SensorHealth(
         }
     }
 
+    /** Null if it has never been heard. */
+    public @Nullable Long silentMs() {
+        return traffic.silentMs;
+    }
+
     /** Each worker that sees the sensor has an estimate of its own. */
     public static SensorHealth of(String sensor, Traffic traffic, List<SensorEstimate> estimates) {
         return new SensorHealth(

@@ -9,6 +9,8 @@ import java.util.Iterator;
 
 /** Stored orders as one JSON object. They are inflated only as fast as the client reads. */
 public final class OrderListing implements Iterator<byte[]> {
+    public static final String OF_ZONES = "{\"type\":\"FeatureCollection\",\"features\":[";
+
     private static final int PART_BYTES = 1 << 20;
 
     private final Iterator<String> values;

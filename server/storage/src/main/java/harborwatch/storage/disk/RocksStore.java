@@ -1,5 +1,6 @@
 package harborwatch.storage.disk;
 
+import org.rocksdb.util.Environment;
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,7 +58,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class RocksStore implements KeyValueStore, Closeable {
     static {
-        // Unpacked into a folder of our own and deleted once loaded, or each killed node would leave 17 MB behind.
+        try {
+            // The launcher's library path has it, and then no temporary folder need be writable.
+            System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+            RocksDB.loadLibrary();
+        } catch (UnsatisfiedLinkError _) {
+            unpackLibrary();
+        }
+    }
+
+    /** Into a folder of our own, and deleted once loaded, or each killed node would leave 17 MB behind. */
+    private static void unpackLibrary() {
         try {
             Path unpacked = Files.createTempDirectory("harbor-watch-rocksdb");
             NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
