@@ -1,8 +1,5 @@
 package harborwatch.cli.cluster;
 
-import java.util.Optional;
-import harborwatch.feeds.recording.IncidentZip;
-import harborwatch.client.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.cli.UserError;
@@ -10,6 +7,8 @@ import harborwatch.cli.feed.FeedRun;
 import harborwatch.cli.feed.FormatOptions;
 import harborwatch.client.Format;
 import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
+import harborwatch.feeds.recording.IncidentZip;
 import harborwatch.feeds.recording.Timeline;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.simulator.Broadcast;
@@ -25,6 +24,7 @@ import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,7 +38,13 @@ import picocli.CommandLine.Parameters;
             "Starts a local cluster and the simulator, and prints the map's address.",
             "Its data is deleted when it stops."
         },
-        footer = {"", "Examples:", "  harbor-watch demo --objects 10000", "  harbor-watch demo harbor.nmea", "  harbor-watch demo incident.zip"})
+        footer = {
+            "",
+            "Examples:",
+            "  harbor-watch demo --objects 10000",
+            "  harbor-watch demo harbor.nmea",
+            "  harbor-watch demo incident.zip"
+        })
 final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final int OBJECTS_PER_CORE = 1500;
@@ -53,7 +59,10 @@ final class DemoCommand implements Callable<Integer> {
             description = "Default: what suits this machine, here ${DEFAULT-VALUE}.")
     private int objects = objectsFor(Runtime.getRuntime().availableProcessors());
 
-    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A recording or an exported incident, to replay as an exercise in place of the simulator.")
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "0..1",
+            description = "A recording or an exported incident, to replay as an exercise in place of the simulator.")
     private @Nullable Path file;
 
     @Mixin
@@ -113,7 +122,8 @@ final class DemoCommand implements Callable<Integer> {
         Optional<byte[]> zones = incident.zones();
         try {
             if (zones.isEmpty()) {
-                System.err.println("An earlier release exported this incident, so it has no zones. Import them under Areas.");
+                System.err.println(
+                        "An earlier release exported this incident, so it has no zones. Import them under Areas.");
             } else {
                 client.post("/v1/zones", zones.get());
             }

@@ -42,7 +42,8 @@ final class FoundingOptions {
         return create(path, hosts, false, defaults);
     }
 
-    ClusterFolder create(Path path, List<String> hosts, boolean samePorts, Map<String, String> defaults) throws IOException {
+    ClusterFolder create(Path path, List<String> hosts, boolean samePorts, Map<String, String> defaults)
+            throws IOException {
         var all = new LinkedHashMap<>(defaults);
         all.putAll(settings);
         return ClusterFolder.create(

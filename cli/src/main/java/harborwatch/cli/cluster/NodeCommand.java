@@ -1,18 +1,18 @@
 package harborwatch.cli.cluster;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
 import harborwatch.cli.UserError;
 import harborwatch.node.Node;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -43,7 +43,8 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config = state == null ? NodeFile.read(file) : NodeFile.read(file, state);
         Path pidFolder = config.pidFile().resolveSibling("");
         if (!Files.isWritable(Files.exists(config.pidFile()) ? config.pidFile() : pidFolder)) {
-            throw new UserError("cannot write in " + pidFolder + "; name a folder that this user can write in with --state");
+            throw new UserError(
+                    "cannot write in " + pidFolder + "; name a folder that this user can write in with --state");
         }
         HeapPages.fetchInBackground(config.nodesOnThisHost());
         CompilerPriority.lower(Runtime.getRuntime().availableProcessors() / config.nodesOnThisHost());

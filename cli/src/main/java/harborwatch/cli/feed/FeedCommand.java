@@ -1,7 +1,5 @@
 package harborwatch.cli.feed;
 
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import harborwatch.cli.UserError;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.client.HarborClient;
@@ -11,6 +9,8 @@ import harborwatch.feeds.live.Feed;
 import harborwatch.feeds.live.LiveInputs;
 import harborwatch.feeds.recording.Timeline;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,7 +61,8 @@ final class FeedCommand implements Callable<Integer> {
 
     @Option(
             names = "--name",
-            description = "Names this feed in Health and in alerts. Default: this machine's name, and a code for the sources.")
+            description =
+                    "Names this feed in Health and in alerts. Default: this machine's name, and a code for the sources.")
     private @Nullable String name;
 
     @Option(

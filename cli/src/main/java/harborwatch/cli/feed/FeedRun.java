@@ -1,6 +1,5 @@
 package harborwatch.cli.feed;
 
-import java.util.function.Consumer;
 import harborwatch.client.HarborClient;
 import harborwatch.feeds.live.Feed;
 import harborwatch.feeds.live.Replay;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs a feed in this process, until its inputs end or the process is told to stop. */
 public final class FeedRun {

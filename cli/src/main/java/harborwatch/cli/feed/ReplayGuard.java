@@ -25,7 +25,8 @@ final class ReplayGuard implements AutoCloseable {
     private static final long SLACK_MS = 2_000;
 
     private final Path mark;
-    private final ScheduledExecutorService marker = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final ScheduledExecutorService marker =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
     ReplayGuard(Path mark) {
         this.mark = mark;
@@ -41,7 +42,10 @@ final class ReplayGuard implements AutoCloseable {
         long askedMs = System.currentTimeMillis();
         OptionalLong silentMs;
         try {
-            silentMs = Json.MAPPER.readTree(client.get("/v1/traffic")).path("silent_ms").longValueOpt();
+            silentMs = Json.MAPPER
+                    .readTree(client.get("/v1/traffic"))
+                    .path("silent_ms")
+                    .longValueOpt();
         } catch (RefusedException e) {
             if (e.status() == 404) {
                 throw refusal("a node of 0.13.0 cannot say whether this cluster has real traffic");
@@ -50,7 +54,8 @@ final class ReplayGuard implements AutoCloseable {
         }
         long replayedUntilMs = hasAdmitted() ? Files.getLastModifiedTime(mark).toMillis() + SLACK_MS : 0;
         if (silentMs.orElse(Long.MAX_VALUE) < IN_SERVICE_FOR_MS && askedMs - silentMs.getAsLong() > replayedUntilMs) {
-            throw refusal("this cluster has real traffic: a sensor reported %d s ago".formatted(silentMs.getAsLong() / 1000));
+            throw refusal(
+                    "this cluster has real traffic: a sensor reported %d s ago".formatted(silentMs.getAsLong() / 1000));
         }
     }
 

@@ -52,23 +52,43 @@ final class ContainerTest {
     @Test
     void theStatefulSetServesBehindNginxThroughARenewalAndAPodsDeath() throws Exception {
         Path files = root.resolve("etc/harbor-watch");
-        String hosts = IntStream.rangeClosed(1, 3).mapToObj(node -> "node-" + node + PEERS).collect(Collectors.joining(","));
-        assertThat(new ProcessBuilder(launcher.toString(), "init", "--data=" + files, "--same-ports", "--hosts=" + hosts, "--base-port=" + basePort)
+        String hosts = IntStream.rangeClosed(1, 3)
+                .mapToObj(node -> "node-" + node + PEERS)
+                .collect(Collectors.joining(","));
+        assertThat(new ProcessBuilder(
+                                launcher.toString(),
+                                "init",
+                                "--data=" + files,
+                                "--same-ports",
+                                "--hosts=" + hosts,
+                                "--base-port=" + basePort)
                         .start()
                         .waitFor())
                 .isZero();
         var folder = new ClusterFolder(files);
         install(folder.config(2).credentials(), files);
-        Files.writeString(folder.nodeFile(1), "https: {certificate_file: public.pem, key_file: public.key}\n", StandardOpenOption.APPEND);
+        Files.writeString(
+                folder.nodeFile(1),
+                "https: {certificate_file: public.pem, key_file: public.key}\n",
+                StandardOpenOption.APPEND);
         for (int node = 1; node <= 3; node++) {
-            Files.writeString(root.resolve("hosts"), "127.0.0.1%d node-%d%s\n".formatted(node, node, PEERS), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            Files.writeString(
+                    root.resolve("hosts"),
+                    "127.0.0.1%d node-%d%s\n".formatted(node, node, PEERS),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.APPEND);
         }
         List<Process> pods = List.of(startPod(1), startPod(2), startPod(3));
         startNginx();
         var address = URI.create("https://127.0.0.1:" + (basePort + 9));
-        try (var client = new HarborClient(List.of(address), Files.readString(folder.adminToken()).strip(), HarborClient.trusting(folder.authorityCertificate()))) {
+        try (var client = new HarborClient(
+                List.of(address),
+                Files.readString(folder.adminToken()).strip(),
+                HarborClient.trusting(folder.authorityCertificate()))) {
             eventually(() -> call(client, "mmsi:240000001"));
-            assertThat(new String(client.get("/v1/ogc"), UTF_8)).contains(address + "/v1/ogc").doesNotContain(PEERS);
+            assertThat(new String(client.get("/v1/ogc"), UTF_8))
+                    .contains(address + "/v1/ogc")
+                    .doesNotContain(PEERS);
             assertThat(pods.getFirst().info().arguments().orElseThrow()).contains("-Xmx2457m");
             assertThat(root.resolve("node-1/node-1.pid")).exists();
 
@@ -82,7 +102,11 @@ final class ContainerTest {
                 assertThat(new String(client.get("/v1/alerts"), UTF_8)).contains("240000001", "240000002");
             }
         }
-        assertThat(folder.config(folder.add(new ClusterFolder.Host("node-4" + PEERS, "main"), 0)).listen().http().port()).isEqualTo(basePort + 1);
+        assertThat(folder.config(folder.add(new ClusterFolder.Host("node-4" + PEERS, "main"), 0))
+                        .listen()
+                        .http()
+                        .port())
+                .isEqualTo(basePort + 1);
     }
 
     @Test
@@ -105,14 +129,22 @@ final class ContainerTest {
     /** With the image's user, and the StatefulSet's arguments and limits. It can write only on its volume and in /dev/shm. */
     private Process startPod(int node) throws IOException {
         JsonNode container;
-        try (var documents = YAMLMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(PACKAGING.resolve("statefulset.yaml"))) {
+        try (var documents = YAMLMapper.shared()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(PACKAGING.resolve("statefulset.yaml"))) {
             container = documents.next().requiredAt("/spec/template/spec/containers/0");
         }
-        String arguments = container.required("args").valueStream()
+        String arguments = container
+                .required("args")
+                .valueStream()
                 .map(one -> one.asString().replace("$(POD)", "node-" + node).replaceFirst("^/", root + "/"))
                 .collect(Collectors.joining(" "));
         String user = Files.readString(PACKAGING.resolve("Containerfile")).replaceFirst("(?s).*\nUSER (\\d+).*", "$1");
-        long bytes = Long.parseLong(container.requiredAt("/resources/limits/memory").asString().replace("Gi", "")) << 30;
+        long bytes = Long.parseLong(container
+                        .requiredAt("/resources/limits/memory")
+                        .asString()
+                        .replace("Gi", ""))
+                << 30;
         String script = """
                 mkdir -p node-%1$d var/lib/harbor-watch; mount --bind node-%1$d var/lib/harbor-watch; mount --bind hosts /etc/hosts
                 for place in $(findmnt -rno TARGET | grep -Ev '^/(proc|sys|dev)|/var/lib/harbor-watch$'); do
@@ -132,17 +164,24 @@ final class ContainerTest {
         String scratch = List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi").stream()
                 .map(use -> "%s_temp_path %s/%s;".formatted(use, root, use))
                 .collect(Collectors.joining());
-        Files.writeString(root.resolve("nginx.conf"), "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off; %s\n%s }".formatted(scratch, site));
+        Files.writeString(
+                root.resolve("nginx.conf"),
+                "user root; daemon off; master_process off; pid nginx.pid; events {} http { access_log off; %s\n%s }"
+                        .formatted(scratch, site));
         var _ = start("PATH=$PATH:/usr/sbin exec nginx -e stderr -p $PWD -c nginx.conf", "nginx");
     }
 
     private Process start(String script, String name) throws IOException {
-        processes.add(inNamespace(script).redirectOutput(root.resolve(name + ".log").toFile()).start());
+        processes.add(inNamespace(script)
+                .redirectOutput(root.resolve(name + ".log").toFile())
+                .start());
         return processes.getLast();
     }
 
     private ProcessBuilder inNamespace(String script) {
-        return new ProcessBuilder("unshare", "-rm", "sh", "-ec", script).directory(root.toFile()).redirectErrorStream(true);
+        return new ProcessBuilder("unshare", "-rm", "sh", "-ec", script)
+                .directory(root.toFile())
+                .redirectErrorStream(true);
     }
 
     private static void install(Credentials issued, Path files) throws IOException {
@@ -151,13 +190,16 @@ final class ContainerTest {
     }
 
     private int holderOfCertificateAt(String host, ClusterFolder folder) throws IOException {
-        try (var socket = (SSLSocket) HarborClient.trusting(folder.authorityCertificate()).getSocketFactory().createSocket(host, basePort + 1)) {
+        try (var socket = (SSLSocket) HarborClient.trusting(folder.authorityCertificate())
+                .getSocketFactory()
+                .createSocket(host, basePort + 1)) {
             return Credentials.nodeOf((X509Certificate) socket.getSession().getPeerCertificates()[0]);
         }
     }
 
     private static boolean call(HarborClient client, String identity) throws IOException {
-        String call = "{\"calls\":[{\"sensor\":\"dsc\",\"emergency\":\"distress\",\"identity\":\"%s\"}]}".formatted(identity);
+        String call =
+                "{\"calls\":[{\"sensor\":\"dsc\",\"emergency\":\"distress\",\"identity\":\"%s\"}]}".formatted(identity);
         return new String(client.post("/v1/calls", call.getBytes(UTF_8)), UTF_8).contains("listed");
     }
 
@@ -170,8 +212,10 @@ final class ContainerTest {
             } catch (IOException notYet) {
                 // A pod may still be starting.
             }
-            if (System.currentTimeMillis() > untilMs || processes.stream().filter(Process::isAlive).count() < 3) {
-                throw new AssertionError(Files.readString(root.resolve("pod-1.log")) + Files.readString(root.resolve("nginx.log")));
+            if (System.currentTimeMillis() > untilMs
+                    || processes.stream().filter(Process::isAlive).count() < 3) {
+                throw new AssertionError(
+                        Files.readString(root.resolve("pod-1.log")) + Files.readString(root.resolve("nginx.log")));
             }
         }
     }

@@ -59,7 +59,8 @@ final class SensorAlerts {
             AlertDraft alert = raise(nowMs).alert;
             alert.sensor = sensor.getKey();
             alert.text = "It fell silent at %s. %s"
-                    .formatted(Raiser.dateOf(sensor.getValue()), dead.reasons().getOrDefault(sensor.getKey(), "")).strip();
+                    .formatted(Raiser.dateOf(sensor.getValue()), dead.reasons().getOrDefault(sensor.getKey(), ""))
+                    .strip();
         }
         if (!untold.isEmpty()) {
             count(untold, rest == null ? raise(nowMs) : rest, nowMs);

@@ -316,7 +316,9 @@ final class AlertsTest {
                                 call.formatted("cancelled", ",'time':5"))
                         .map(body -> post("/v1/calls", officer, body).statusCode()))
                 .containsExactly(200, 403, 400, 400);
-        assertThat(post("/v1/calls", token("sensor"), call.formatted("distress", "")).body()).contains("needs sensor");
+        assertThat(post("/v1/calls", token("sensor"), call.formatted("distress", ""))
+                        .body())
+                .contains("needs sensor");
         assertThat(signals()).extracting(Signal::sensor).containsExactly("officer:desk");
         assertThat(((AlertCommand.Hear) commands.getFirst()).track()).isEqualTo(0x7f);
     }

@@ -44,7 +44,9 @@ public final class SearchText {
         code = joined.matches("(?i)((mmsi|icao):[\\p{XDigit} ]+|[\\d ]+)")
                 ? joined.replace(" ", "").toLowerCase(Locale.ROOT)
                 : wanted;
-        imo = typed.matches("(?i)(imo[ :.]*(no[ :.]*)?)?\\d{7}") ? Integer.parseInt(typed.substring(typed.length() - 7)) : 0;
+        imo = typed.matches("(?i)(imo[ :.]*(no[ :.]*)?)?\\d{7}")
+                ? Integer.parseInt(typed.substring(typed.length() - 7))
+                : 0;
     }
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {

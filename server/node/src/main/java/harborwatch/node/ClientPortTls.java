@@ -1,28 +1,28 @@
 package harborwatch.node;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.util.Optional;
-import java.nio.file.Files;
-import java.security.cert.X509Certificate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.tls.Pem;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Optional;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The certificate that a node shows to clients. The operator's own is read again when its files change. Thread-safe. */
 final class ClientPortTls {
@@ -52,7 +52,8 @@ final class ClientPortTls {
             var options = new PemKeyCertOptions()
                     .setCertValue(Buffer.buffer(Pem.of(own)))
                     .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
-            keys = new Keys(options, own.getNotBefore().toInstant(), own.getNotAfter().toInstant());
+            keys = new Keys(
+                    options, own.getNotBefore().toInstant(), own.getNotAfter().toInstant());
         }
         warnOfExpiry();
     }
@@ -72,7 +73,8 @@ final class ClientPortTls {
         GaugeWithCallback.builder()
                 .name("harborwatch_client_tls_seconds_left")
                 .help("Until the certificate that clients see expires. Infinite without TLS.")
-                .callback(gauge -> gauge.call(expiry().map(time -> (double) Duration.between(clock.instant(), time).toSeconds())
+                .callback(gauge -> gauge.call(expiry().map(time ->
+                                (double) Duration.between(clock.instant(), time).toSeconds())
                         .orElse(Double.POSITIVE_INFINITY)))
                 .register(metrics);
     }
@@ -107,10 +109,13 @@ final class ClientPortTls {
 
     private void warnOfExpiry() {
         Instant now = clock.instant();
-        expiry().filter(time -> now.isAfter(warnAgain) && now.isAfter(time.minus(WARN_BEFORE))).ifPresent(time -> {
-            log.warn("certificate-expires at={} detail=\"no client can connect after that; replace its files\"", time);
-            warnAgain = now.plus(WARN_EVERY);
-        });
+        expiry().filter(time -> now.isAfter(warnAgain) && now.isAfter(time.minus(WARN_BEFORE)))
+                .ifPresent(time -> {
+                    log.warn(
+                            "certificate-expires at={} detail=\"no client can connect after that; replace its files\"",
+                            time);
+                    warnAgain = now.plus(WARN_EVERY);
+                });
     }
 
     /** With another certificate's key the node would start, and fail every client's handshake. */
@@ -118,7 +123,9 @@ final class ClientPortTls {
         var options = new PemKeyCertOptions()
                 .setCertValue(Buffer.buffer(Files.readAllBytes(paths.certificateFile())))
                 .setKeyValue(Buffer.buffer(Files.readAllBytes(paths.keyFile())));
-        if (known != null && known.options.getCertValue().equals(options.getCertValue()) && known.options.getKeyValue().equals(options.getKeyValue())) {
+        if (known != null
+                && known.options.getCertValue().equals(options.getCertValue())
+                && known.options.getKeyValue().equals(options.getKeyValue())) {
             return known;
         }
         boolean paired;
@@ -138,7 +145,10 @@ final class ClientPortTls {
             throw new IOException("https.key_file: " + paths.keyFile() + " is not the key of the first certificate in "
                     + paths.certificateFile());
         }
-        return new Keys(options, chain[0].getNotBefore().toInstant(), chain[0].getNotAfter().toInstant());
+        return new Keys(
+                options,
+                chain[0].getNotBefore().toInstant(),
+                chain[0].getNotAfter().toInstant());
     }
 
     private static boolean isPair(X509KeyManager keys, String alias) throws GeneralSecurityException {

@@ -1,8 +1,5 @@
 package harborwatch.node;
 
-import io.vertx.core.file.FileSystemOptions;
-import harborwatch.services.sensors.FeedBoard;
-import harborwatch.api.sensors.FeedEndpoints;
 import harborwatch.api.access.SignInEndpoints;
 import harborwatch.api.access.TokenEndpoints;
 import harborwatch.api.alerts.AlertEndpoints;
@@ -38,6 +35,7 @@ import harborwatch.api.names.NameEndpoints;
 import harborwatch.api.picture.CorrectionEndpoint;
 import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.api.picture.SearchEndpoint;
+import harborwatch.api.sensors.FeedEndpoints;
 import harborwatch.api.sensors.LastKnownEndpoint;
 import harborwatch.api.sensors.SensorEndpoints;
 import harborwatch.api.standards.CotEndpoints;
@@ -67,6 +65,7 @@ import harborwatch.services.holds.Holds;
 import harborwatch.services.incidents.Closures;
 import harborwatch.services.overflow.Outages;
 import harborwatch.services.overflow.Overflow;
+import harborwatch.services.sensors.FeedBoard;
 import harborwatch.services.sensors.LastKnown;
 import harborwatch.services.sensors.SensorAlarm;
 import harborwatch.services.sensors.SensorLedger;
@@ -80,6 +79,7 @@ import harborwatch.stream.message.Message.Submit;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -102,7 +102,8 @@ final class HttpFront implements AutoCloseable {
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setPreferNativeTransport(true)
             // Its cache of files would need a writable temporary folder.
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false))
+            .setFileSystemOptions(
+                    new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false))
             .setEventLoopPoolSize(Math.max(ApiServer.EVENT_LOOPS, VertxOptions.DEFAULT_EVENT_LOOP_POOL_SIZE)));
     private final PrometheusRegistry metrics;
     private final Limits limits;
@@ -246,7 +247,8 @@ final class HttpFront implements AutoCloseable {
                         new Holds(cluster.controller()), history.archiver().isPresent(), clock),
                 new HistoryEndpoints(data.history(), data.picture(), data.names(), cluster.controller()),
                 sensors,
-                new FeedEndpoints(feeds, cluster.peers(), nodeIds, () -> cluster.upgrade().level(), metrics),
+                new FeedEndpoints(
+                        feeds, cluster.peers(), nodeIds, () -> cluster.upgrade().level(), metrics),
                 new CorrectionEndpoint(
                         data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order), notes::bequeath),
                 new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),
@@ -297,11 +299,12 @@ final class HttpFront implements AutoCloseable {
         List<String> tileOrigins = config.chart().tiles().stream()
                 .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
                 .toList();
-        var api = new ApiConfig(
-                address.host(), address.port(), tls.keys(), this::nodeUrls, tileOrigins, limits);
+        var api = new ApiConfig(address.host(), address.port(), tls.keys(), this::nodeUrls, tileOrigins, limits);
         ApiServer started = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         server = started;
-        vertx.setPeriodic(ClientPortTls.REVIEW_EVERY_MS, _ -> vertx.executeBlocking(tls::review).onSuccess(renewed -> renewed.ifPresent(started::useKeys)));
+        vertx.setPeriodic(
+                ClientPortTls.REVIEW_EVERY_MS,
+                _ -> vertx.executeBlocking(tls::review).onSuccess(renewed -> renewed.ifPresent(started::useKeys)));
         vertx.setPeriodic(SensorAlarm.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());

@@ -1,16 +1,13 @@
 package harborwatch.node;
 
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
-import harborwatch.node.tls.Authority;
-import harborwatch.node.tls.Credentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
 import harborwatch.node.config.NodeConfig;
+import harborwatch.node.tls.Authority;
+import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -18,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateParsingException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -67,18 +67,24 @@ final class ClientPortTlsTest {
                 "https: {certificate_file: own.pem, key_file: own.key}\n",
                 StandardOpenOption.APPEND);
         NodeConfig config = folder.config(1);
-        assertThat(new ClientPortTls(config, vertx, InstantSource.system()).keys()).isNotNull();
+        assertThat(new ClientPortTls(config, vertx, InstantSource.system()).keys())
+                .isNotNull();
 
         Files.writeString(key, Pem.of(config.credentials().key()));
-        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system())).hasMessageContaining("is not the key of");
+        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system()))
+                .hasMessageContaining("is not the key of");
 
         Files.writeString(key, "nonsense");
-        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system())).hasMessageContaining("without a password");
+        assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system()))
+                .hasMessageContaining("without a password");
     }
 
     @Test
     void aRenewalIsTakenOnlyWhenItIsWholeAndValidAndAnExpiredCertificateIsNotReady() throws IOException {
-        Files.writeString(folder.nodeFile(1), "https: {certificate_file: own.pem, key_file: own.key}\n", StandardOpenOption.APPEND);
+        Files.writeString(
+                folder.nodeFile(1),
+                "https: {certificate_file: own.pem, key_file: own.key}\n",
+                StandardOpenOption.APPEND);
         Instant longAgo = Instant.now().minus(Duration.ofDays(21 * 365));
         install(issuedAt(longAgo), true);
         var tls = new ClientPortTls(folder.config(1), vertx, InstantSource.system());

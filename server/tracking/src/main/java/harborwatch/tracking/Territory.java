@@ -1,7 +1,7 @@
 package harborwatch.tracking;
 
-import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How the world is divided between this tracker and its neighbours, which are known by number. */
 public interface Territory {

@@ -1,6 +1,5 @@
 package harborwatch.tracking;
 
-import java.util.function.BiPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellSet;
@@ -31,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;

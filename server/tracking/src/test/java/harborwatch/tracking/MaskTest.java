@@ -67,7 +67,8 @@ final class MaskTest {
     void aFalseTrackFromBeforeTheMaskNeedsEndingOnlyOnce() {
         desk.play(0, 30, _ -> plot("shore", 0, 0));
         mask();
-        desk.correct(Correction.Action.END, desk.picture.rows().id(desk.liveRows().getFirst()), 0, null);
+        desk.correct(
+                Correction.Action.END, desk.picture.rows().id(desk.liveRows().getFirst()), 0, null);
         desk.play(0, 900, _ -> plot("shore", 0, 0));
 
         assertThat(everShown).hasSize(1);

@@ -166,7 +166,8 @@ public final class Feed implements AutoCloseable {
                 threads.add(repeat(CALL_INTERVAL_MS, callForwarder::sendSome));
             }
             threads.add(repeat(STATUS_INTERVAL_MS, () -> logStatus(inputs)));
-            threads.add(repeat(HealthReporter.INTERVAL_MS, () -> health.report(saved(), forwarder.unanswered(), refused())));
+            threads.add(repeat(
+                    HealthReporter.INTERVAL_MS, () -> health.report(saved(), forwarder.unanswered(), refused())));
             threads.add(start(this::finish));
             ended.get();
         } catch (ExecutionException e) {

@@ -33,11 +33,13 @@ final class HealthReporter {
 
     SourceHealth of(String source) {
         return sources.computeIfAbsent(
-                source, _ -> new SourceHealth(source, source.startsWith("tcp://"), () -> System.nanoTime() / 1_000_000));
+                source,
+                _ -> new SourceHealth(source, source.startsWith("tcp://"), () -> System.nanoTime() / 1_000_000));
     }
 
     synchronized void report(long saved, long waiting, long refused) {
-        List<Map<String, Object>> states = sources.values().stream().map(SourceHealth::state).toList();
+        List<Map<String, Object>> states =
+                sources.values().stream().map(SourceHealth::state).toList();
         if (feedName != null) {
             post(Map.of("feed", feedName, "saved", saved, "waiting", waiting, "refused", refused, "sources", states));
         }

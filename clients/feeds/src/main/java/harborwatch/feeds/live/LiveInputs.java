@@ -1,10 +1,10 @@
 package harborwatch.feeds.live;
 
-import harborwatch.model.FormatException;
 import harborwatch.feeds.Datagrams;
 import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
 import harborwatch.feeds.live.Feed.Input;
+import harborwatch.model.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.DatagramSocket;

@@ -47,7 +47,8 @@ final class SourceHealth {
         heardMs += gapMs;
         if (gapMs > 0) {
             // An outage is no habit, so one gap teaches no more than was already allowed.
-            usualGapMs = Math.max(usualGapMs * Math.pow(0.5, gapMs / HALF_LIFE_MS), Math.min(gapMs, allowedSilenceMs()));
+            usualGapMs = Math.max(
+                    usualGapMs * Math.pow(0.5, gapMs / HALF_LIFE_MS), Math.min((double) gapMs, allowedSilenceMs()));
         }
     }
 

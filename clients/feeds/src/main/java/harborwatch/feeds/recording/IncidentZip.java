@@ -33,7 +33,8 @@ public record IncidentZip(Path file) {
         ZipEntry entry = zip.getEntry("observations.jsonl");
         if (entry == null) {
             zip.close();
-            throw new FormatException("it has no observations.jsonl, so it is not an exported incident; unzip it first");
+            throw new FormatException(
+                    "it has no observations.jsonl, so it is not an exported incident; unzip it first");
         }
         return new FilterInputStream(zip.getInputStream(entry)) {
             @Override
@@ -46,11 +47,15 @@ public record IncidentZip(Path file) {
     /** As the incident began. */
     Collection<Name> names() throws IOException {
         var names = new LinkedHashMap<String, Name>();
-        try (MappingIterator<JsonNode> lines =
-                JsonMapper.shared().readerFor(JsonNode.class).readValues(read("names.jsonl").orElse(new byte[0]))) {
+        try (MappingIterator<JsonNode> lines = JsonMapper.shared()
+                .readerFor(JsonNode.class)
+                .readValues(read("names.jsonl").orElse(new byte[0]))) {
             lines.forEachRemaining(line -> names.computeIfAbsent(
                     line.path("identity").asString(),
-                    identity -> new Name(identity, line.path("name").stringValue(null), line.path("callsign").stringValue(null))));
+                    identity -> new Name(
+                            identity,
+                            line.path("name").stringValue(null),
+                            line.path("callsign").stringValue(null))));
         } catch (JacksonException e) {
             throw new FormatException("its names.jsonl is damaged: " + e.getOriginalMessage());
         }
@@ -60,7 +65,9 @@ public record IncidentZip(Path file) {
     private Optional<byte[]> read(String name) throws IOException {
         try (ZipFile zip = open()) {
             ZipEntry entry = zip.getEntry(name);
-            return entry == null ? Optional.empty() : Optional.of(zip.getInputStream(entry).readAllBytes());
+            return entry == null
+                    ? Optional.empty()
+                    : Optional.of(zip.getInputStream(entry).readAllBytes());
         }
     }
 

@@ -1,6 +1,5 @@
 package harborwatch.feeds.recording;
 
-import java.util.Optional;
 import harborwatch.feeds.AnyFormat;
 import harborwatch.feeds.Format;
 import harborwatch.feeds.decode.DecodeOptions;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;

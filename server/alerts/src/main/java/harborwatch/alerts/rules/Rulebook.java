@@ -1,6 +1,5 @@
 package harborwatch.alerts.rules;
 
-import java.util.Objects;
 import com.google.common.geometry.S2Point;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package harborwatch.api.alerts;
 
-import harborwatch.model.TrackRows;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -10,6 +9,7 @@ import harborwatch.api.http.Routes;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
 import harborwatch.model.ObservationRules;
+import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownKeys;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertOutcome;
@@ -89,8 +89,7 @@ public final class CallEndpoint implements Endpoints {
                 outcomes.set(i, "forbidden");
             } else if (!isByPerson && isMuted.test(signal.sensor())) {
                 outcomes.set(i, "muted");
-            } else if (signal.type() == Signal.Type.CANCELLATION
-                    && !entry.has("time")) {
+            } else if (signal.type() == Signal.Type.CANCELLATION && !entry.has("time")) {
                 // It may have been held up, and its arrival would date it after the calls that were made meanwhile.
                 outcomes.set(i, UNDATED);
             } else {
@@ -123,7 +122,8 @@ public final class CallEndpoint implements Endpoints {
         return TrackRows.parseId(id);
     }
 
-    private void submit(RoutingContext request, List<AlertCommand> commands, List<String> outcomes, UnknownKeys unknown) {
+    private void submit(
+            RoutingContext request, List<AlertCommand> commands, List<String> outcomes, UnknownKeys unknown) {
         Runnable release = posts.acquire(request);
         request.addEndHandler(_ -> release.run());
         CompletableFuture<List<AlertOutcome>> heard =

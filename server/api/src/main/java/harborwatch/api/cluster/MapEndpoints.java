@@ -17,10 +17,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MapEndpoints implements Endpoints {
     private final byte[] reply;
 
-    public MapEndpoints(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution, boolean isExercise)
+    public MapEndpoints(
+            Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution, boolean isExercise)
             throws IOException {
         ObjectNode map = Json.MAPPER.createObjectNode().putNull("geojson");
-        map.put("tiles", tiles.orElse(null)).put("attribution", attribution.orElse(null)).put("exercise", isExercise);
+        map.put("tiles", tiles.orElse(null))
+                .put("attribution", attribution.orElse(null))
+                .put("exercise", isExercise);
         if (geojson.isPresent()) {
             try {
                 map.set("geojson", Json.MAPPER.readTree(Files.readAllBytes(geojson.get())));

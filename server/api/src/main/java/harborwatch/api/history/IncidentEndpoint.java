@@ -1,12 +1,6 @@
 package harborwatch.api.history;
 
-import java.util.Iterator;
-import java.util.TreeMap;
 import com.google.common.collect.Maps;
-import harborwatch.control.registry.Tables;
-import harborwatch.services.zones.OrderListing;
-import harborwatch.services.zones.Shelf;
-import harborwatch.services.zones.Editions;
 import com.google.common.collect.Streams;
 import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.http.Access;
@@ -17,6 +11,7 @@ import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.zones.ZoneEndpoints;
 import harborwatch.control.registry.Registry;
+import harborwatch.control.registry.Tables;
 import harborwatch.history.History;
 import harborwatch.history.Playback;
 import harborwatch.history.archive.ArchiveException;
@@ -38,6 +33,9 @@ import harborwatch.services.incidents.Closures;
 import harborwatch.services.incidents.IncidentBundle;
 import harborwatch.services.names.NameDirectory;
 import harborwatch.services.notes.PastNotes;
+import harborwatch.services.zones.Editions;
+import harborwatch.services.zones.OrderListing;
+import harborwatch.services.zones.Shelf;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -46,10 +44,12 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.InstantSource;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -146,7 +146,8 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
 
     @Override
     public Iterator<byte[]> zones(Bbox box) {
-        var near = new TreeMap<>(Maps.filterKeys(holds.registry().table(Tables.ORDERS), key -> Shelf.ZONES.has(key) && editions.mayMeet(key, box)));
+        var near = new TreeMap<>(Maps.filterKeys(
+                holds.registry().table(Tables.ORDERS), key -> Shelf.ZONES.has(key) && editions.mayMeet(key, box)));
         return new OrderListing(OrderListing.OF_ZONES, near.values(), near.size());
     }
 

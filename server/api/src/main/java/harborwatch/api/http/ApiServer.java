@@ -1,7 +1,5 @@
 package harborwatch.api.http;
 
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.ServerSSLOptions;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Tokens;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -18,7 +16,9 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -59,7 +59,12 @@ public final class ApiServer implements AutoCloseable {
     private final ServerSSLOptions tls;
 
     private ApiServer(
-            Vertx vertx, String deployment, long timer, List<HttpServer> listeners, Subscriptions subscriptions, ServerSSLOptions tls) {
+            Vertx vertx,
+            String deployment,
+            long timer,
+            List<HttpServer> listeners,
+            Subscriptions subscriptions,
+            ServerSSLOptions tls) {
         this.tls = tls;
         this.timer = timer;
         this.vertx = vertx;

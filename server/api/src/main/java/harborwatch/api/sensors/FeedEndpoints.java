@@ -42,12 +42,20 @@ public final class FeedEndpoints implements Endpoints {
     private final IntSupplier level;
 
     public FeedEndpoints(
-            FeedBoard board, Peers peers, Supplier<List<Integer>> nodeIds, IntSupplier level, PrometheusRegistry metrics) {
+            FeedBoard board,
+            Peers peers,
+            Supplier<List<Integer>> nodeIds,
+            IntSupplier level,
+            PrometheusRegistry metrics) {
         this.board = board;
         this.peers = peers;
         this.nodeIds = nodeIds;
         this.level = level;
-        gauge(metrics, "missing", "1 if a feed has not reported for 20 s.", feed -> feed.isMissing() && !feed.muted() ? 1 : 0);
+        gauge(
+                metrics,
+                "missing",
+                "1 if a feed has not reported for 20 s.",
+                feed -> feed.isMissing() && !feed.muted() ? 1 : 0);
         gauge(metrics, "waiting", "A feed's reports that have no answer yet.", FeedHealth::waiting);
         gauge(metrics, "refused", "A feed's reports that were refused since it started.", FeedHealth::refused);
         GaugeWithCallback.builder()
@@ -58,8 +66,12 @@ public final class FeedEndpoints implements Endpoints {
                     gauge.call(0, "", "", "");
                     board.all().stream()
                             .filter(feed -> !feed.isMissing() && !feed.muted())
-                            .forEach(feed -> feed.sources().forEach(one -> gauge.call(
-                                    one.fault() == null ? 0 : 1, feed.feed(), one.source(), Objects.toString(one.fault(), ""))));
+                            .forEach(feed -> feed.sources()
+                                    .forEach(one -> gauge.call(
+                                            one.fault() == null ? 0 : 1,
+                                            feed.feed(),
+                                            one.source(),
+                                            Objects.toString(one.fault(), ""))));
                 })
                 .register(metrics);
     }
@@ -79,8 +91,10 @@ public final class FeedEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        peers.listen(CHANNEL, (_, bytes) -> board.hear(
-                Json.MAPPER.readValue(StandardCharsets.UTF_8.decode(bytes.duplicate()).toString(), FeedHealth.class)));
+        peers.listen(
+                CHANNEL,
+                (_, bytes) -> board.hear(Json.MAPPER.readValue(
+                        StandardCharsets.UTF_8.decode(bytes.duplicate()).toString(), FeedHealth.class)));
         routes.get("/v1/feeds", Access.STATUS, request -> Replies.json(request, Map.of("feeds", board.all())));
         routes.post("/v1/feeds", Access.WRITE, MOST_BYTES, this::post);
     }
@@ -92,12 +106,17 @@ public final class FeedEndpoints implements Endpoints {
         }
         Grant caller = Routes.caller(request);
         FeedHealth health = healthOf(Params.jsonBody(request), caller);
-        Replies.when(request, health.sources().isEmpty() ? board.forget(health.feed()) : board.enrol(health.feed(), caller.id()), _ -> {
-            byte[] bytes = Json.MAPPER.writeValueAsBytes(health);
-            nodeIds.get().stream().filter(node -> node != peers.self()).forEach(node -> peers.send(node, CHANNEL, ByteBuffer.wrap(bytes)));
-            board.hear(health);
-            Replies.json(request, Map.of("feed", health.feed()));
-        });
+        Replies.when(
+                request,
+                health.sources().isEmpty() ? board.forget(health.feed()) : board.enrol(health.feed(), caller.id()),
+                _ -> {
+                    byte[] bytes = Json.MAPPER.writeValueAsBytes(health);
+                    nodeIds.get().stream()
+                            .filter(node -> node != peers.self())
+                            .forEach(node -> peers.send(node, CHANNEL, ByteBuffer.wrap(bytes)));
+                    board.hear(health);
+                    Replies.json(request, Map.of("feed", health.feed()));
+                });
     }
 
     /** Its name begins with its token's, so that no sender can speak for another's feed. */
@@ -105,15 +124,24 @@ public final class FeedEndpoints implements Endpoints {
         String name = body.path("feed").stringValue("");
         JsonNode listed = body.path("sources");
         if (!name.matches("[\\w.-]{1,48}") || !listed.isArray() || listed.size() > MOST_SOURCES) {
-            throw new ApiException(400, "give feed, of 1 to 48 letters, digits, dots or dashes, and a list of up to %d sources".formatted(MOST_SOURCES));
+            throw new ApiException(
+                    400,
+                    "give feed, of 1 to 48 letters, digits, dots or dashes, and a list of up to %d sources"
+                            .formatted(MOST_SOURCES));
         }
-        List<Source> sources = listed.valueStream().map(entry -> sourceOf(entry, caller)).toList();
+        List<Source> sources =
+                listed.valueStream().map(entry -> sourceOf(entry, caller)).toList();
         if (sources.stream().map(Source::source).distinct().count() < sources.size()) {
             throw new ApiException(400, "two sources have the same name");
         }
         return new FeedHealth(
                 FeedHealth.PREFIX + Ascii.truncate(caller.name(), LONGEST_HOLDER, "") + "/" + name,
-                count(body, "saved"), count(body, "waiting"), count(body, "refused"), sources, 0, false);
+                count(body, "saved"),
+                count(body, "waiting"),
+                count(body, "refused"),
+                sources,
+                0,
+                false);
     }
 
     private static Source sourceOf(JsonNode entry, Grant caller) {
@@ -128,7 +156,11 @@ public final class FeedEndpoints implements Endpoints {
                 count(entry, "reports"),
                 count(entry, "undecodable"),
                 count(entry, "silent_ms"),
-                entry.path("sensors").valueStream().map(one -> one.stringValue("")).filter(caller::mayWriteAs).toList(),
+                entry.path("sensors")
+                        .valueStream()
+                        .map(one -> one.stringValue(""))
+                        .filter(caller::mayWriteAs)
+                        .toList(),
                 fault,
                 fault == null ? null : count(entry, "fault_ms"));
     }

@@ -1,8 +1,5 @@
 package harborwatch.api.sensors;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import harborwatch.services.sensors.FeedBoard;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -16,6 +13,7 @@ import harborwatch.model.FormatException;
 import harborwatch.model.ObservationRules;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
+import harborwatch.services.sensors.FeedBoard;
 import harborwatch.services.sensors.SensorAlarm;
 import harborwatch.services.sensors.SensorHabits;
 import harborwatch.services.sensors.SensorHealth;
@@ -38,6 +36,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -136,7 +136,9 @@ public final class SensorEndpoints implements Endpoints {
                     reply.sensors.stream()
                             .filter(one -> one.faults.contains("silent"))
                             .map(Judged::health),
-                    reply.sensors.stream().map(Judged::health).collect(Collectors.toMap(SensorHealth::sensor, one -> one)),
+                    reply.sensors.stream()
+                            .map(Judged::health)
+                            .collect(Collectors.toMap(SensorHealth::sensor, one -> one)),
                     feeds.all(),
                     reply.time);
             return memory.learn(reply.sensors.stream().map(Judged::health).toList(), reply.time);
@@ -157,12 +159,18 @@ public final class SensorEndpoints implements Endpoints {
                                 Replies.IN_TURN,
                                 () -> Json.MAPPER.writeValueAsBytes(reply),
                                 json -> Replies.bytes(request, "application/json", json))));
-        routes.get("/v1/traffic", Access.WRITE, request -> Replies.when(request, shared(), reply -> Replies.json(request, trafficIn(reply))));
+        routes.get(
+                "/v1/traffic",
+                Access.WRITE,
+                request -> Replies.when(request, shared(), reply -> Replies.json(request, trafficIn(reply))));
         routes.post("/v1/sensors", Access.MANAGE, this::change);
     }
 
     private static Traffic trafficIn(Reply reply) {
-        return new Traffic(reply.sensors.stream().flatMap(one -> Stream.ofNullable(one.health.silentMs())).min(Long::compare).orElse(null));
+        return new Traffic(reply.sensors.stream()
+                .flatMap(one -> Stream.ofNullable(one.health.silentMs()))
+                .min(Long::compare)
+                .orElse(null));
     }
 
     private void change(RoutingContext request) {

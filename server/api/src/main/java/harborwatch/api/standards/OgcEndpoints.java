@@ -1,7 +1,5 @@
 package harborwatch.api.standards;
 
-import java.util.Objects;
-import io.vertx.core.net.HostAndPort;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.api.http.Access;
@@ -14,9 +12,11 @@ import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import harborwatch.services.ApiException;
 import io.vertx.core.Handler;
+import io.vertx.core.net.HostAndPort;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -141,8 +141,11 @@ public final class OgcEndpoints implements Endpoints {
         boolean secure =
                 request.request().isSSL() || "https".equals(request.request().getHeader("X-Forwarded-Proto"));
         // Each proxy adds its own after the first.
-        String forwarded = Objects.toString(request.request().getHeader("X-Forwarded-Host"), "").replaceFirst(",.*", "").strip();
+        String forwarded = Objects.toString(request.request().getHeader("X-Forwarded-Host"), "")
+                .replaceFirst(",.*", "")
+                .strip();
         HostAndPort host = forwarded.isEmpty() ? null : HostAndPort.parseAuthority(forwarded, -1);
-        return new OgcDocuments((secure ? "https://" : "http://") + (host == null ? request.request().authority() : host));
+        return new OgcDocuments((secure ? "https://" : "http://")
+                + (host == null ? request.request().authority() : host));
     }
 }

@@ -1,8 +1,5 @@
 package harborwatch.api.sensors;
 
-import java.util.HashSet;
-import harborwatch.services.sensors.FeedBoard;
-import harborwatch.services.sensors.FeedHealth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteWriter;
@@ -10,6 +7,8 @@ import harborwatch.model.Observations;
 import harborwatch.model.UntrackedReport;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
 import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.sensors.FeedBoard;
+import harborwatch.services.sensors.FeedHealth;
 import harborwatch.services.sensors.SensorAlarm;
 import harborwatch.services.sensors.SensorLedger;
 import harborwatch.services.sensors.SensorMemory;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

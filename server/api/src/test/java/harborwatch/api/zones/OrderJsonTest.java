@@ -127,11 +127,10 @@ final class OrderJsonTest {
         JsonNode collection = json("""
                 {'type':'FeatureCollection','name':'layer','rules':[],'features':[
                  {'type':'Feature','radius_m':5,'bbox':[],'geometry':{'type':'Point','radius':5},'properties':null},
-                 {'id':'a','properties':{'name':'A','rules':[],'Rules':[],'no_new_tracks':true,'owner':null}}]}""");
+                 {'id':'a','properties':{'name':'A','rules':[],'Rules':[],'no_tracks':true,'owner':null}}]}""");
 
         assertThat(UnknownKeys.in(collection))
-                .containsExactly(
-                        "geometry.radius", "properties.Rules", "properties.no_new_tracks", "radius_m", "rules");
+                .containsExactly("geometry.radius", "properties.Rules", "properties.no_tracks", "radius_m", "rules");
         assertThat(UnknownKeys.in(feature("Polygon", SQUARE, "{'rule':[]}"))).containsExactly("properties.rule");
     }
 

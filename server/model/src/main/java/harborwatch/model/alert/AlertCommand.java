@@ -1,6 +1,5 @@
 package harborwatch.model.alert;
 
-import java.util.TreeMap;
 import com.google.common.primitives.Bytes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -8,6 +7,7 @@ import harborwatch.model.Sections;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway asks of the alerts. Each may be repeated, on any node and at any time, and then does nothing more. */

@@ -89,7 +89,10 @@ public final class QueryCodec {
                     body.putVarint(sensors.size());
                     sensors.forEach((sensor, heardMs) -> body.putString(sensor).putLong(heardMs));
                 });
-                out.putSection(REASONS, body -> reasons.forEach((sensor, why) -> body.putString(sensor).putString(why)));
+                out.putSection(
+                        REASONS,
+                        body -> reasons.forEach(
+                                (sensor, why) -> body.putString(sensor).putString(why)));
             }
             case AlertCommand.ArchiveTrouble(var problem) ->
                 AlertCodec.putText(out.putSection(ARCHIVE_TROUBLE, body -> body.putByte(0)), TEXT, problem);

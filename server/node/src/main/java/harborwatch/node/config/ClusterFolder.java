@@ -55,8 +55,8 @@ public record ClusterFolder(Path path) {
     }
 
     /** With {@code samePorts}, every node has those of the first, as like containers need. */
-    public static ClusterFolder create(Path path, List<Host> hosts, int basePort, boolean samePorts, Map<String, ?> settings)
-            throws IOException {
+    public static ClusterFolder create(
+            Path path, List<Host> hosts, int basePort, boolean samePorts, Map<String, ?> settings) throws IOException {
         if (samePorts && hosts.stream().map(Host::name).distinct().count() < hosts.size()) {
             throw new FormatException("nodes on one host cannot have the same ports");
         }
@@ -65,7 +65,8 @@ public record ClusterFolder(Path path) {
             throw new IOException(path + " already holds a cluster");
         }
         var members = new ArrayList<Member>();
-        hosts.forEach(host -> members.add(member(members.size() + 1, host, samePorts ? basePort - members.size() : basePort)));
+        hosts.forEach(host ->
+                members.add(member(members.size() + 1, host, samePorts ? basePort - members.size() : basePort)));
         ObjectNode template = NodeFile.YAML.createObjectNode();
         Stream.of("id", "data", "pid_file", "listen", "nodes").forEach(template::putNull);
         String token = Tokens.mint();
@@ -106,7 +107,8 @@ public record ClusterFolder(Path path) {
         }
         int id = ids(true).getLast() + 1;
         int port = config(known.getFirst()).listen().http().port();
-        boolean hasSamePorts = known.size() > 1 && config(known.getLast()).listen().http().port() == port;
+        boolean hasSamePorts =
+                known.size() > 1 && config(known.getLast()).listen().http().port() == port;
         members.add(member(id, host, hasSamePorts ? port - id : basePort()));
         var template = (ObjectNode) NodeFile.tree(nodeFile(known.getFirst()));
         template.remove(List.of("replaces", "https"));

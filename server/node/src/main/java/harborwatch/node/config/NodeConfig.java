@@ -62,7 +62,8 @@ public record NodeConfig(
     }
 
     /** What the officers' map draws under the tracks, and whether it says that they are not real. */
-    public record Chart(Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution, boolean isExercise) {}
+    public record Chart(
+            Optional<Path> geojson, Optional<String> tiles, Optional<String> attribution, boolean isExercise) {}
 
     public record Https(Path certificateFile, Path keyFile) {}
 

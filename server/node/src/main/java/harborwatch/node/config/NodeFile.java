@@ -83,7 +83,8 @@ public final class NodeFile {
     }
 
     static NodeConfig parse(JsonNode tree, Path file, Path state) {
-        Function<String, Path> written = text -> state.toAbsolutePath().resolve(text).normalize();
+        Function<String, Path> written =
+                text -> state.toAbsolutePath().resolve(text).normalize();
         Function<String, Path> path =
                 text -> file.toAbsolutePath().resolveSibling(text).normalize();
         var top = new Section(
@@ -114,14 +115,18 @@ public final class NodeFile {
                 flag(top, "serve_in_minority"),
                 tuning(top),
                 archive(top),
-                chart(top.section("map", "geojson tiles attribution"), path.andThen(NodeFile::readable), flag(top, "exercise")),
+                chart(
+                        top.section("map", "geojson tiles attribution"),
+                        path.andThen(NodeFile::readable),
+                        flag(top, "exercise")),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
                 credentials(top.section("tls", "authority certificate key"), id),
                 https);
     }
 
     private static boolean flag(Section top, String key) {
-        return top.optional(key, matching("true|false", "true or false").andThen(Boolean::valueOf)).orElse(false);
+        return top.optional(key, matching("true|false", "true or false").andThen(Boolean::valueOf))
+                .orElse(false);
     }
 
     /** A node with the operator's certificate serves only TLS, on loopback too. */
@@ -190,7 +195,8 @@ public final class NodeFile {
         return new NodeConfig.Chart(
                 map.optional("geojson", file),
                 map.optional("tiles", matching("https?://[\\w.:-]+/\\S*", "like https://host/{z}/{x}/{y}.png")),
-                map.optional("attribution", Function.identity()), isExercise);
+                map.optional("attribution", Function.identity()),
+                isExercise);
     }
 
     private static Credentials credentials(Section tls, int id) {

@@ -1,9 +1,9 @@
 package harborwatch.services.access;
 
-import harborwatch.model.SensorPattern;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.SensorPattern;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;

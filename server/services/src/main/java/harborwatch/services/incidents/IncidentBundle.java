@@ -1,7 +1,5 @@
 package harborwatch.services.incidents;
 
-import java.util.Iterator;
-import harborwatch.services.zones.OrderListing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -33,6 +31,7 @@ import harborwatch.services.audit.AuditEvent;
 import harborwatch.services.holds.Holds;
 import harborwatch.services.names.NameDirectory;
 import harborwatch.services.notes.Note;
+import harborwatch.services.zones.OrderListing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -42,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -22,8 +22,10 @@ public final class FeedBoard {
 
     private final Registry registry;
     private final InstantSource clock;
-    private final Map<String, Word> words =
-            CacheBuilder.newBuilder().maximumSize(2 * MOST_FEEDS).<String, Word>build().asMap();
+    private final Map<String, Word> words = CacheBuilder.newBuilder()
+            .maximumSize(2 * MOST_FEEDS)
+            .<String, Word>build()
+            .asMap();
 
     public FeedBoard(Registry registry, InstantSource clock) {
         this.registry = registry;
@@ -36,7 +38,8 @@ public final class FeedBoard {
         if (known.containsKey(feed)) {
             return CompletableFuture.allOf();
         }
-        if (known.size() >= MOST_FEEDS || known.values().stream().filter(token::equals).count() >= MOST_OF_A_TOKEN) {
+        if (known.size() >= MOST_FEEDS
+                || known.values().stream().filter(token::equals).count() >= MOST_OF_A_TOKEN) {
             throw new ApiException(409, "too many feeds are known; an admin can forget those that are gone");
         }
         return registry.update(TABLE, Map.of(feed, token), Set.of());
@@ -44,7 +47,9 @@ public final class FeedBoard {
 
     /** Until it reports again. */
     public CompletableFuture<Void> forget(String feed) {
-        return feed.startsWith(FeedHealth.PREFIX) ? registry.update(TABLE, Map.of(), Set.of(feed)) : CompletableFuture.allOf();
+        return feed.startsWith(FeedHealth.PREFIX)
+                ? registry.update(TABLE, Map.of(), Set.of(feed))
+                : CompletableFuture.allOf();
     }
 
     public void hear(FeedHealth health) {

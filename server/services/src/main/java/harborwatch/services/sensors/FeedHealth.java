@@ -17,7 +17,7 @@ public record FeedHealth(
     /** A feed reports every 5 s. */
     private static final long MISSING_AFTER_MS = 20_000;
 
-    /** @param faultMs for how long it has given nothing of use */
+    /** With a fault, {@code faultMs} says for how long it has given nothing of use. */
     public record Source(
             String source,
             long reports,
@@ -44,7 +44,10 @@ public record FeedHealth(
             return List.of();
         }
         if (isMissing()) {
-            List<String> all = sources.stream().flatMap(one -> one.sensors.stream()).distinct().toList();
+            List<String> all = sources.stream()
+                    .flatMap(one -> one.sensors.stream())
+                    .distinct()
+                    .toList();
             return List.of(new Trouble(feed, feed + " has stopped, or cannot reach the cluster.", silentMs, all));
         }
         return sources.stream()

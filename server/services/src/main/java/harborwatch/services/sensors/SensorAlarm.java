@@ -1,14 +1,14 @@
 package harborwatch.services.sensors;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import harborwatch.services.sensors.FeedHealth.Trouble;
 import harborwatch.model.alert.AlertCommand.DeadSensors;
+import harborwatch.services.sensors.FeedHealth.Trouble;
 import harborwatch.stream.gateway.AlertDesk;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the alerts which sensors and feeds are dead. Thread-safe. */
 public final class SensorAlarm {
@@ -48,8 +48,10 @@ public final class SensorAlarm {
         var lastHeard = new TreeMap<String, Long>();
         silent.forEach(sensor -> lastHeard.put(sensor.sensor(), nowMs - silenceOf(sensor)));
         var reasons = new TreeMap<String, String>();
-        // One cause has one alert: that of its only sensor, or else its own in place of those of the sensors that it has silenced.
-        for (Trouble trouble : feeds.stream().flatMap(feed -> feed.troubles().stream()).toList()) {
+        // One cause has one alert: that of its only sensor, or else its own in place of those of the sensors that it
+        // has silenced.
+        for (Trouble trouble :
+                feeds.stream().flatMap(feed -> feed.troubles().stream()).toList()) {
             List<String> silenced = trouble.sensors().stream()
                     .filter(sensor -> silenceOf(all.get(sensor)) >= trouble.forMs() - REPORTED_WITHIN_MS)
                     .toList();

@@ -75,8 +75,10 @@ public final class Editions implements Supplier<Edition> {
             Shelf.checkNew(id);
         }
         if (new Upgrade(state.get()).level() < Levels.FOURTH
-                && !OrderJson.maskedIn(json.path("properties").path(OrderJson.MASK)).isEmpty()) {
-            throw new ApiException(409, "a mask needs level 4, since a node of 0.13.0 would not heed it; run harbor-watch finalize");
+                && !OrderJson.maskedIn(json.path("properties").path(OrderJson.MASK))
+                        .isEmpty()) {
+            throw new ApiException(
+                    409, "a mask needs level 4, since a node of 0.13.0 would not heed it; run harbor-watch finalize");
         }
         return Shelf.stamped(shelf.pack(id, json, former, clock.millis()));
     }

@@ -1,14 +1,14 @@
 package harborwatch.services.zones;
 
-import harborwatch.alerts.rules.Mask;
-import harborwatch.alerts.rules.ZoneHistory;
 import harborwatch.alerts.rules.Figure;
 import harborwatch.alerts.rules.Limit;
+import harborwatch.alerts.rules.Mask;
 import harborwatch.alerts.rules.Order.WatchList;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rule;
 import harborwatch.alerts.rules.Schedule;
 import harborwatch.alerts.rules.Shape;
+import harborwatch.alerts.rules.ZoneHistory;
 import harborwatch.model.Kind;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.Cause;
@@ -94,13 +94,17 @@ public final class OrderJson {
             rules.add(rule(ruleKeys.get(rules.size()), id, on, given, schedule));
         }
         List<String> masked = maskedIn(properties.json().path(MASK));
-        return new Zone(id, shape, List.copyOf(rules), ZoneHistory.NONE, masked.isEmpty() ? null : new Mask(masked, schedule));
+        return new Zone(
+                id, shape, List.copyOf(rules), ZoneHistory.NONE, masked.isEmpty() ? null : new Mask(masked, schedule));
     }
 
     /** Releases up to 0.13.0 stored any value under that key. */
     static List<String> maskedIn(JsonNode mask) {
         return mask.isArray()
-                ? mask.valueStream().filter(JsonNode::isString).map(JsonNode::asString).toList()
+                ? mask.valueStream()
+                        .filter(JsonNode::isString)
+                        .map(JsonNode::asString)
+                        .toList()
                 : mask.booleanValue(false) ? Mask.ALL_SENSORS : List.of();
     }
 
@@ -108,7 +112,10 @@ public final class OrderJson {
         JsonNode mask = properties.json().path(MASK);
         if (properties.has(MASK)
                 && !mask.isBoolean()
-                && (!mask.isArray() || properties.texts(MASK, MOST_MASKED_SENSORS, LONGEST_IDENTITY).isEmpty())) {
+                && (!mask.isArray()
+                        || properties
+                                .texts(MASK, MOST_MASKED_SENSORS, LONGEST_IDENTITY)
+                                .isEmpty())) {
             throw properties.wrong(MASK, "true, false, or a list of sensors' names");
         }
         if (!maskedIn(mask).isEmpty() && !shape.hasArea()) {

@@ -1,6 +1,5 @@
 package harborwatch.storage.disk;
 
-import org.rocksdb.util.Environment;
 import harborwatch.stream.log.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,6 +45,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
+import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

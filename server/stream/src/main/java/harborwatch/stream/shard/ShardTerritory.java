@@ -1,7 +1,5 @@
 package harborwatch.stream.shard;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
@@ -10,9 +8,11 @@ import harborwatch.model.Cells;
 import harborwatch.tracking.Territory;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
 public final class ShardTerritory implements Territory {

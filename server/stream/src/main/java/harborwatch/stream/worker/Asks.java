@@ -83,7 +83,9 @@ final class Asks {
                     AlertCommand.Heed _,
                     AlertCommand.Recall _,
                     AlertCommand.Remember _ -> false;
-            case Hear hear -> (hear.signal().identity() != null && hasCaller(transfer, hear)) || hasTrack(transfer.tracks(), hear.track());
+            case Hear hear ->
+                (hear.signal().identity() != null && hasCaller(transfer, hear))
+                        || hasTrack(transfer.tracks(), hear.track());
         };
     }
 

@@ -135,7 +135,8 @@ final class Composer {
         territory = new ShardTerritory(
                 shard,
                 state.ownership,
-                other -> outgoing.isReachable(other) && !context.directory().isStopped(other), context.rules());
+                other -> outgoing.isReachable(other) && !context.directory().isStopped(other),
+                context.rules());
         territory.useHint(context.directory().cells());
         tables = new Tables(state.tables());
         tables.followOn(shard, state.newIds.heirsAmong(state.trackTable()));
