@@ -1,5 +1,8 @@
 package harborwatch.node;
 
+import java.nio.file.Path;
+import harborwatch.node.gossip.Witness;
+import harborwatch.node.gossip.MajorityLease;
 import com.google.common.collect.Sets;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
@@ -120,7 +123,9 @@ public final class Node implements Closeable {
         // Before anything listens, or a removed node would be heard at each start.
         Membership.guard(links, saved);
         stateKeeper = new StateKeeper(stateFile, saved, Timers::monotonicMs);
-        copy = new StateCopy(saved, peers, ForkJoinPool.commonPool());
+        Path marks = LogServer.markFolder(config.clusterId(), config.id());
+        Witness witness = StateKeeper.witnessIn(marks);
+        copy = new StateCopy(saved, peers, ForkJoinPool.commonPool(), witness::beforeVersion);
         gossip = new Gossip(peers, links::nodes, copy, level, System::currentTimeMillis, Timers::monotonicMs);
         // A node joins and catches up on the strength of its certificate, and not of a token.
         ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true, new SecureRandom());
@@ -128,6 +133,7 @@ public final class Node implements Closeable {
         contact = new Contact(
                 gossip,
                 copy,
+                new MajorityLease(peers, copy, witness, level, Timers::monotonicMs),
                 ownRequests::sync,
                 config.servesInMinority(),
                 Timers::monotonicMs,
@@ -135,7 +141,7 @@ public final class Node implements Closeable {
         warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(
                 peers, copy, this::controllerLeader, contact::mayAskForChanges, new SecureRandom());
-        logs = startLogs(onFatal);
+        logs = startLogs(marks, onFatal);
         Set<Integer> groupsOnDisk = logs.groupsOnDisk();
         boolean hasData = saved.version() > 0 || !groupsOnDisk.isEmpty();
         provenance = new Provenance(config, hasData, Timers.monotonicMs());
@@ -279,10 +285,10 @@ public final class Node implements Closeable {
         }
     }
 
-    private LogServer startLogs(Consumer<Throwable> onFatal) throws IOException {
+    private LogServer startLogs(Path marks, Consumer<Throwable> onFatal) throws IOException {
         var settings = new LogServer.Settings(
                 config.data().resolve("logs"),
-                LogServer.markFolder(config.clusterId(), config.id()),
+marks,
                 Retention.DEFAULT);
         return LogServer.start(links, settings, new LogServer.Listener() {
             @Override

@@ -1,5 +1,12 @@
 package harborwatch.node;
 
+import java.nio.file.Path;
+import harborwatch.node.gossip.Witness;
+import harborwatch.storage.disk.MarkFolder;
+import harborwatch.storage.disk.ProgressMark;
+import harborwatch.raft.Mark;
+import harborwatch.raft.Progress;
+import harborwatch.raft.LogEnd;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
@@ -28,6 +35,15 @@ final class StateKeeper {
         this.monotonicMs = monotonicMs;
         tried = loaded;
         restUntilMs = monotonicMs.getAsLong();
+    }
+
+    /** The state's version is marked as a log's term is, and beside the logs' marks. */
+    static Witness witnessIn(Path markFolder) throws IOException {
+        MarkFolder.open(markFolder);
+        var mark = new ProgressMark(markFolder.resolve("state"));
+        return new Witness(
+                mark.get().stream().mapToLong(last -> last.progress().term()).findAny(),
+                version -> mark.set(new Mark(new Progress(version, LogEnd.EMPTY), List.of())));
     }
 
     /** A node that restarts while the controller is down has only this file, so it should know its replicas and revocations. */

@@ -1,5 +1,8 @@
 package harborwatch.clustersim;
 
+import java.util.OptionalLong;
+import harborwatch.node.gossip.Witness;
+import harborwatch.node.gossip.MajorityLease;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
@@ -89,7 +92,8 @@ final class NodeProcess implements Directory, LocalShards {
                 level,
                 () -> nowMs() + skewMs + cluster.host(node).clockErrorMs,
                 this::nowMs);
-        contact = new Contact(gossip, copy, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
+        var lease = new MajorityLease(peers, copy, new Witness(OptionalLong.empty(), _ -> {}), level, this::nowMs);
+        contact = new Contact(gossip, copy, lease, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
                 .judgedBy(() -> cluster.rules)
                 .keptBy(() -> cluster.keeper);

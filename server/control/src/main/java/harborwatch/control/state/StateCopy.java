@@ -1,5 +1,6 @@
 package harborwatch.control.state;
 
+import java.util.function.LongConsumer;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -36,6 +37,7 @@ public final class StateCopy {
 
     private final Peers peers;
     private final Executor executor;
+    private final LongConsumer beforeVersion;
     private final Updates updates;
     private final List<BiConsumer<ClusterState, ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean pulling = new AtomicBoolean();
@@ -46,6 +48,13 @@ public final class StateCopy {
 
     /** {@code executor} does the encoding, which is too slow for a network thread. */
     public StateCopy(ClusterState initial, Peers peers, Executor executor) {
+        this(initial, peers, executor, _ -> {});
+    }
+
+    /** {@code beforeVersion} is told of each version before anyone can see it. */
+    public StateCopy(ClusterState initial, Peers peers, Executor executor, LongConsumer beforeVersion) {
+        this.beforeVersion = beforeVersion;
+        beforeVersion.accept(initial.version());
         state = initial;
         updates = new Updates(initial);
         this.peers = peers;
@@ -145,6 +154,7 @@ public final class StateCopy {
 
     private void advanceTo(ClusterState next) {
         ClusterState before = state;
+        beforeVersion.accept(next.version());
         state = next;
         listeners.forEach(listener -> listener.accept(before, next));
     }

@@ -1,5 +1,7 @@
 package harborwatch.node.gossip;
 
+import java.util.function.IntPredicate;
+import harborwatch.services.ApiException;
 import static harborwatch.node.gossip.Gossip.BEAT_EVERY_MS;
 import static harborwatch.node.gossip.Gossip.DOWN_AFTER_MS;
 
@@ -22,14 +24,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices when this node may have missed a decision, because it was paused or cut off. It is in touch while it hears the
  * controller's majority. After a start, a pause or a cut, its copy of the cluster's state is current only once
- * the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Thread-safe.
+ * the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Without the controller, a
+ * {@link MajorityLease} does for both. Thread-safe.
  */
 public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
     // The first heartbeats on a link that returns are old ones, which know of nothing new.
     private static final long CATCH_UP_MS = 1000;
 
+    /** Soon enough to have the lease before the controller's nodes count as down. */
+    private static final long SEEK_LEASE_AFTER_MS = 600;
+
     private final Gossip gossip;
+    private final MajorityLease lease;
     private final StateCopy copy;
     private final Supplier<CompletableFuture<Void>> sync;
     private final boolean servesInMinority;
@@ -47,19 +54,21 @@ public final class Contact implements Freshness {
     /**
      * @param sync as in {@link harborwatch.control.registry.Registry#sync}
      * @param servesInMinority whether any shard's majority is enough to be in touch. That keeps those shards' picture live
-     *     with the controller gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
+     *     with the controller and most nodes gone. It is off because such a node cannot learn of revoked tokens, so turn it on only when
      *     the others are known to be dead (journal/links-and-gossip.md).
      * @param afterMs gives an executor that runs its tasks that much later
      */
     public Contact(
             Gossip gossip,
             StateCopy copy,
+            MajorityLease lease,
             Supplier<CompletableFuture<Void>> sync,
             boolean servesInMinority,
             LongSupplier monotonicMs,
             LongFunction<Executor> afterMs) {
         this.gossip = gossip;
         this.copy = copy;
+        this.lease = lease;
         this.sync = sync;
         this.servesInMinority = servesInMinority;
         this.monotonicMs = monotonicMs;
@@ -71,10 +80,16 @@ public final class Contact implements Freshness {
     /** To be called with each heartbeat. */
     public synchronized void review() {
         long nowMs = monotonicMs.getAsLong();
+        if (!isConfirmed() || !part(node -> gossip.silentForMs(node) < SEEK_LEASE_AFTER_MS).holdsController()) {
+            lease.renew();
+        }
         boolean inTouch = isInTouch();
         boolean withController = hearsController();
-        if (nowMs - reviewedAtMs >= DOWN_AFTER_MS || (cutOff && inTouch) || (withoutController && withController)) {
+        boolean controllerIsBack = withoutController && withController;
+        if (nowMs - reviewedAtMs >= DOWN_AFTER_MS || (cutOff && inTouch) || (controllerIsBack && servesInMinority)) {
             caughtUpAtMs = nowMs + CATCH_UP_MS;
+            absences = absences + 1;
+        } else if (controllerIsBack) {
             absences = absences + 1;
         } else if (nowMs < caughtUpAtMs && gossip.isBehind()) {
             caughtUpAtMs = Math.max(caughtUpAtMs, nowMs + 2 * BEAT_EVERY_MS);
@@ -96,13 +111,20 @@ public final class Contact implements Freshness {
     @Override
     public CompletableFuture<Void> confirm() {
         long before = absences;
-        return sync.get().thenRun(() -> confirmedAbsences.accumulateAndGet(before, Math::max));
+        return sync.get().thenRun(() -> {
+            lease.onConfirmed();
+            confirmedAbsences.accumulateAndGet(before, Math::max);
+        });
     }
 
     @Override
     public boolean isCurrent() {
         // In this order, since a node goes from cut off, through catching up, to being confirmed.
-        return !isCutOff() && catchingUpForMs() == 0 && (isConfirmed() || (servesInMinority && !hearsController()));
+        return !isCutOff()
+                && catchingUpForMs() == 0
+                && ((!withoutController && isConfirmed())
+                        || lease.holds()
+                        || (servesInMinority && !hearsController()));
     }
 
     /** Whether the controller's leader has confirmed this node's copy since the node was last away. */
@@ -124,8 +146,9 @@ public final class Contact implements Freshness {
     public long catchingUpForMs() {
         long lastMs = reviewedAtMs;
         long nowMs = monotonicMs.getAsLong();
-        boolean backSinceReview =
-                nowMs - lastMs >= DOWN_AFTER_MS || (cutOff && isInTouch()) || (withoutController && hearsController());
+        boolean backSinceReview = nowMs - lastMs >= DOWN_AFTER_MS
+                || (cutOff && isInTouch())
+                || (servesInMinority && withoutController && hearsController());
         return backSinceReview ? CATCH_UP_MS : Math.max(0, caughtUpAtMs - nowMs);
     }
 
@@ -133,7 +156,7 @@ public final class Contact implements Freshness {
     @Override
     public CompletableFuture<Confirmation> reachAll() {
         long version = copy.get().version();
-        return copy.spread()
+        return spreadToHalf(DOWN_AFTER_MS)
                 .thenCompose(silent -> silent.isEmpty()
                         ? CompletableFuture.completedFuture(Confirmation.BY_ALL)
                         : CompletableFuture.supplyAsync(
@@ -143,7 +166,33 @@ public final class Contact implements Freshness {
     @Override
     public CompletableFuture<?> reachServing() {
         long version = copy.get().version();
-        return copy.spread().thenCompose(silent -> outlast(silent, version, DOWN_AFTER_MS + CATCH_UP_MS));
+        return copy.spread()
+                .thenCompose(silent -> outlast(silent, version, DOWN_AFTER_MS + CATCH_UP_MS)
+                        .thenRun(() -> requireHalf(
+                                silent.stream().filter(node -> !gossip.isUp(node)).toList())));
+    }
+
+    /** Gives the nodes that lack this one's copy, once those are too few to give each other a lease. */
+    private CompletableFuture<List<Integer>> spreadToHalf(long withinMs) {
+        long endMs = monotonicMs.getAsLong() + withinMs;
+        return copy.spread().thenCompose(silent -> {
+            if (part(silent::contains).holdsMostMembers() && monotonicMs.getAsLong() < endMs) {
+                return CompletableFuture.allOf()
+                        .thenComposeAsync(
+                                _ -> spreadToHalf(endMs - monotonicMs.getAsLong()), afterMs.apply(BEAT_EVERY_MS));
+            }
+            requireHalf(silent);
+            return CompletableFuture.completedFuture(silent);
+        });
+    }
+
+    private void requireHalf(List<Integer> lacking) {
+        if (part(lacking::contains).holdsMostMembers()) {
+            throw new ApiException(
+                    503,
+                    "the change is saved, but not confirmed: nodes " + lacking + " are most of the cluster, and may be serving"
+                            + " without it. Restore their links, or remove them if they are lost, and send it again");
+        }
     }
 
     /** Completes once each of some nodes has a version, or must know that it is cut off. */
@@ -174,7 +223,7 @@ public final class Contact implements Freshness {
         if (catchingUpForMs() > 0) {
             return Optional.of("this node is catching up with the others");
         }
-        return isCurrent() ? Optional.empty() : Optional.of("this node has yet to hear from the controller's leader");
+        return isCurrent() ? Optional.empty() : Optional.of("neither the controller's leader nor most nodes have confirmed this node's tokens");
     }
 
     /**
@@ -184,14 +233,13 @@ public final class Contact implements Freshness {
     private Confirmation confirmation(List<Integer> silent, long version) {
         List<Integer> unconfirmed =
                 silent.stream().filter(node -> lacks(node, version)).toList();
-        var part = new Part(copy.get().topology(), unconfirmed::contains);
         return new Confirmation(
-                unconfirmed, part.holdsSomeLog() || unconfirmed.stream().anyMatch(gossip::isUp));
+                unconfirmed, part(unconfirmed::contains).holdsSomeLog() || unconfirmed.stream().anyMatch(gossip::isUp));
     }
 
     private boolean isInTouch() {
         Part heard = heard();
-        return heard.holdsController() || (servesInMinority && heard.holdsSomeLog());
+        return heard.holdsController() || lease.holds() || (servesInMinority && heard.holdsSomeLog());
     }
 
     private boolean hearsController() {
@@ -199,6 +247,10 @@ public final class Contact implements Freshness {
     }
 
     private Part heard() {
-        return new Part(copy.get().topology(), gossip::isUp);
+        return part(gossip::isUp);
+    }
+
+    private Part part(IntPredicate includes) {
+        return new Part(copy.get().topology(), includes);
     }
 }

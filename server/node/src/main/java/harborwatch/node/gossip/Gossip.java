@@ -210,6 +210,10 @@ public final class Gossip {
         return current(node).isPresent();
     }
 
+    long silentForMs(int node) {
+        return monotonicMs.getAsLong() - liveness.heardAtMs(node);
+    }
+
     /** Whether the others find this node slow. */
     public boolean isSlow() {
         return !accusers.isEmpty() && isSlow(peers.self());

@@ -18,6 +18,10 @@ record Part(Topology topology, IntPredicate includes) {
         return controller != null && holdsMostOf(controller.replicas()) && holdsMostOf(controller.target());
     }
 
+    boolean holdsMostMembers() {
+        return holdsMostOf(topology.members().keySet());
+    }
+
     /** Most of so many clocks must be heard. A part that holds the controller serves, so it must be enough to tell the time. */
     int clocksThatCount() {
         return holdsController()

@@ -1,5 +1,9 @@
 package harborwatch.node.gossip;
 
+import java.util.concurrent.Future;
+import java.util.OptionalLong;
+import harborwatch.model.Levels;
+import harborwatch.stream.cluster.ClusterLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
@@ -40,9 +44,10 @@ final class ContactTest {
 
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Node> paused = new HashSet<>();
-    private final TreeMap<Long, Runnable> timers = new TreeMap<>();
+    private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
     private boolean servesInMinority;
+    private Levels levels = Levels.OWN;
     private int leader = 1;
     private long nowMs;
 
@@ -148,25 +153,47 @@ final class ContactTest {
             CompletableFuture<Confirmation> revoked = revokeOn(deciding.getFirst());
             pass(2600);
 
-            Confirmation confirmation = revoked.resultNow();
             boolean hasMostNodes = 2 * apart.size() > count;
-            assertThat(confirmation.unconfirmedNodes()).containsExactlyInAnyOrderElementsOf(apart);
-            assertThat(!hasMostNodes || (count >= 7 && confirmation.mayStillWork()))
+            assertThat(revoked.state())
                     .as("%s", apart)
-                    .isTrue();
-            assertThat(apart.size() > 2 || count < 5 || !confirmation.mayStillWork())
-                    .as("%s", apart)
-                    .isTrue();
+                    .isEqualTo(hasMostNodes ? Future.State.FAILED : Future.State.SUCCESS);
+            if (!hasMostNodes) {
+                Confirmation confirmation = revoked.resultNow();
+                assertThat(confirmation.unconfirmedNodes()).containsExactlyInAnyOrderElementsOf(apart);
+                assertThat(apart.size() > 2 || count < 5 || !confirmation.mayStillWork())
+                        .as("%s", apart)
+                        .isTrue();
+            }
             for (int id = 1; id <= count; id++) {
                 assertThat(node(id).contact.isCutOff())
                         .as("node %d, with %s apart", id, apart)
-                        .isEqualTo(apart.contains(id));
+                        .isEqualTo(apart.contains(id) && !hasMostNodes);
             }
         }
     }
 
     @Test
-    void noNodeOnTheLargerSideOfASplitTrustsAListThatLacksARevocation() {
+    void theLargerSideOfASplitServesSoTheControllersSideConfirmsNoChangeUntilItIsBack() {
+        start(7);
+        List<Integer> controller =
+                node(1).copy.get().topology().placement(Topology.CONTROLLER).replicas();
+        cutOff(Set.copyOf(controller.subList(0, 3)));
+        Contact deciding = node(controller.getFirst()).contact;
+        CompletableFuture<?> revoked = revokeOn(controller.getFirst());
+        CompletableFuture<?> named = deciding.reachServing();
+        pass(10_000);
+
+        assertThat(nodes).allMatch(node -> node.contact.isCurrent());
+        assertThat(revoked.exceptionNow()).hasMessageContaining("not confirmed");
+        assertThat(named.exceptionNow()).hasMessageContaining("not confirmed");
+
+        reaches = (_, _) -> true;
+        assertThat(deciding.reachAll()).isCompletedWithValue(Confirmation.BY_ALL);
+    }
+
+    @Test
+    void beforeTheUpgradeIsFinalNoNodeOnTheLargerSideOfASplitTrustsAListThatLacksARevocation() {
+        levels = new Levels(Levels.THIRD, Levels.THIRD);
         start(7);
         List<Integer> controller =
                 node(1).copy.get().topology().placement(Topology.CONTROLLER).replicas();
@@ -264,6 +291,7 @@ final class ContactTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aNodeThatWasPausedOrCutOffMustBeConfirmedAgainAndNoOtherNeed(boolean pause) {
+        levels = new Levels(Levels.THIRD, Levels.THIRD);
         start(3);
         leader = 0;
         if (pause) {
@@ -309,7 +337,7 @@ final class ContactTest {
             awake.forEach(node -> node.gossip.beat());
             awake.forEach(node -> node.contact.review());
             while (!timers.isEmpty() && timers.firstKey() <= nowMs) {
-                timers.pollFirstEntry().getValue().run();
+                timers.pollFirstEntry().getValue().forEach(Runnable::run);
             }
         }
     }
@@ -328,15 +356,17 @@ final class ContactTest {
                     .map(Member::id)
                     .filter(id -> id != member.id())
                     .collect(Collectors.toSet());
-            var copy = new StateCopy(founding, peers, Runnable::run);
+            var witness = new Witness(OptionalLong.empty(), _ -> {});
+            var copy = new StateCopy(founding, peers, Runnable::run, witness::beforeVersion);
             var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
             var contact = new Contact(
                     gossip,
                     copy,
+                    new MajorityLease(peers, copy, witness, ClusterLevel.unsaved(levels), () -> nowMs),
                     () -> sync(member.id()),
                     servesInMinority,
                     () -> nowMs,
-                    ms -> task -> timers.put(nowMs + ms, task));
+                    ms -> task -> timers.computeIfAbsent(nowMs + ms, _ -> new ArrayList<>()).add(task));
             nodes.add(new Node(peers, copy, gossip, contact));
         }
         pass(2000);
