@@ -31,6 +31,6 @@ After the fixes, 1,300 further runs of the rewound shard passed, over its five h
 410 sees it twice, and the cluster holds it once. If all disks are put back with no vouch, and no shard recalls anything later, nothing shows a rewind,
 so its tracks keep their ids.
 
-**The cost.** After any vouch, also a harmless one, the shard's moving tracks get new ids. A supervisor's merge whose survivor is on another shard can come
+**The cost.** After a vouch that [may have lost something](harmless-vouch-changes-ids.md), the shard's moving tracks get new ids. A supervisor's merge whose survivor is on another shard can come
 undone then. Each forwarded report is decoded twice, and its id is kept on two shards. A record that passes a report on has an extra small transfer
 for each neighbour. The ledger has two new optional parts.

@@ -15,5 +15,5 @@ A revoked token's grant is kept, for the newest 1,000, so a revocation can be re
 
 Saving the file before confirming would not have been enough, since a disk can be an old copy. A lease would have stopped the picture at each of the controller's elections.
 
-**Cost.** A node that starts, wakes or is reconnected while the controller is down serves nothing until it is back, unless `serve_in_minority` is set.
+**Cost.** A node that starts, wakes or is reconnected while the controller is down serves nothing until it is back, unless [most nodes confirm it](../serving-without-the-controller.md).
 `status`, the metrics and `vouch` go by the node's own list meanwhile, since they are the means to bring the controller back.

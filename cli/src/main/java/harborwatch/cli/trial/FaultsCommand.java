@@ -4,6 +4,7 @@ import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
 import harborwatch.checker.fault.FaultSuite.Outcome;
 import harborwatch.checker.fault.Installer;
+import harborwatch.checker.fault.Layout;
 import harborwatch.checker.fault.Plan;
 import harborwatch.cli.UserError;
 import harborwatch.cli.cluster.NodeProcess;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -114,11 +116,14 @@ final class FaultsCommand implements Callable<Integer>, Installer {
     }
 
     @Override
-    public List<URI> install(Path folder, List<String> hosts, int port) throws IOException {
-        List<Host> machines =
-                hosts.stream().map(host -> new Host(host, Host.DEFAULT_ZONE)).toList();
+    public List<URI> install(Path folder, List<String> hosts, Layout layout, int port) throws IOException {
+        List<Host> machines = IntStream.rangeClosed(1, hosts.size())
+                .mapToObj(node -> new Host(
+                        hosts.get(node - 1), layout.sites() == 1 ? Host.DEFAULT_ZONE : "site-" + layout.siteOf(node)))
+                .toList();
         // Nodes with addresses of their own would each count all of this machine's cores.
         var all = new LinkedHashMap<>(Map.of("shards_per_node", "2"));
+        all.putAll(layout.settings());
         all.putAll(settings);
         return ClusterFolder.create(folder, machines, port, all).urls();
     }

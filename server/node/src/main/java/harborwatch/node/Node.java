@@ -1,8 +1,5 @@
 package harborwatch.node;
 
-import java.nio.file.Path;
-import harborwatch.node.gossip.Witness;
-import harborwatch.node.gossip.MajorityLease;
 import com.google.common.collect.Sets;
 import harborwatch.api.monitoring.PromiseWatch;
 import harborwatch.api.picture.PictureEndpoints;
@@ -21,7 +18,9 @@ import harborwatch.node.config.NodeFile;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Starvation;
+import harborwatch.node.gossip.Witness;
 import harborwatch.node.hosting.HeapBudget;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
@@ -45,6 +44,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -286,10 +286,7 @@ public final class Node implements Closeable {
     }
 
     private LogServer startLogs(Path marks, Consumer<Throwable> onFatal) throws IOException {
-        var settings = new LogServer.Settings(
-                config.data().resolve("logs"),
-marks,
-                Retention.DEFAULT);
+        var settings = new LogServer.Settings(config.data().resolve("logs"), marks, Retention.DEFAULT);
         return LogServer.start(links, settings, new LogServer.Listener() {
             @Override
             public void onLeader(int group, int node, long term) {
@@ -302,6 +299,11 @@ marks,
                 // add to the delay.
                 boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
                 return contact.canServe() && !gossip.isSlow() && !isTooCold && !rulesLag.isLong();
+            }
+
+            @Override
+            public boolean allowsJointVoters() {
+                return gossip.directory().level().get() >= Levels.FOURTH;
             }
 
             @Override

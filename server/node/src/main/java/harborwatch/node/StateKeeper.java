@@ -1,18 +1,18 @@
 package harborwatch.node;
 
-import java.nio.file.Path;
-import harborwatch.node.gossip.Witness;
-import harborwatch.storage.disk.MarkFolder;
-import harborwatch.storage.disk.ProgressMark;
-import harborwatch.raft.Mark;
-import harborwatch.raft.Progress;
-import harborwatch.raft.LogEnd;
 import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
+import harborwatch.node.gossip.Witness;
+import harborwatch.raft.LogEnd;
+import harborwatch.raft.Mark;
+import harborwatch.raft.Progress;
 import harborwatch.services.access.Tokens;
 import harborwatch.services.signin.Sessions;
+import harborwatch.storage.disk.MarkFolder;
+import harborwatch.storage.disk.ProgressMark;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for votes. If too few come, it holds a pre-vote for the next term, and meanwhile still counts late ones.
  *
- * <p>It wins with a majority of the voters in its own log, of which it is one.
+ * <p>It wins with a quorum of the voters in its own log, of which it is one.
  */
 final class Candidate implements Role {
     private final Raft raft;
@@ -49,7 +49,7 @@ final class Candidate implements Role {
 
     @Override
     public long poll() {
-        if (votes.size() >= raft.log.majority()) {
+        if (raft.log.voters().haveQuorum(votes::contains)) {
             raft.become(new Leader(raft));
             raft.onLeader(raft.self);
             return Raft.NEVER;

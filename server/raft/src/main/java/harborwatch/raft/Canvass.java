@@ -1,7 +1,9 @@
 package harborwatch.raft;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -69,7 +71,7 @@ final class Canvass {
         }
         long place = raft.node
                 .succession
-                .heirs(raft.group, lost, raft.log.voters(), raft.nowMs)
+                .heirs(raft.group, lost, raft.log.voters().all(), raft.nowMs)
                 .indexOf(raft.self);
         int drawn = new SplittableRandom((long) raft.group << 32 | raft.self).nextInt(Integer.MAX_VALUE);
         return (raft.isFit() ? Long.MIN_VALUE / 2 : 0) + (Math.max(0, place) << Integer.SIZE) + drawn;
@@ -88,6 +90,9 @@ final class Canvass {
         if (raft.nowMs >= askAtMs) {
             askAtMs = raft.nowMs + ASK_EVERY_MS;
             if (raft.mayStand()) {
+                if (raft.followsUnsafeRecovery()) {
+                    raft.gate.askVotersForReports();
+                }
                 raft.sendToVoters(new Message.PreVoteRequest(raft.term(), raft.log.end(), rank()));
             }
         }
@@ -97,18 +102,20 @@ final class Canvass {
 
     /** The waits run from when a majority is there. Rivals that have long lacked one would otherwise stand together. */
     private void count() {
-        int backers = 1;
+        Set<Integer> backers = new HashSet<>(Set.of(raft.self));
         long waitMs = 0;
-        for (int voter : raft.log.voters()) {
+        for (int voter : raft.log.voters().all()) {
             Answer answer = answers.get(voter);
             if (answer != null && raft.nowMs - answer.atMs < ANSWER_HOLDS_FOR_MS) {
-                backers += answer.said.granted() ? 1 : 0;
+                if (answer.said.granted()) {
+                    backers.add(voter);
+                }
                 waitMs = answer.said.rival() ? giveWayForMs : waitMs;
             } else if (voter != raft.self && voter != lost) {
                 waitMs = Math.max(waitMs, WAIT_FOR_ALL_MS);
             }
         }
-        boolean backed = backers >= raft.log.majority() && raft.mayStand();
+        boolean backed = raft.log.voters().haveQuorum(backers::contains) && raft.mayStand();
         backedSinceMs = backed ? Math.min(backedSinceMs, raft.nowMs) : Raft.NEVER;
         winsAtMs = backed ? backedSinceMs + waitMs : Raft.NEVER;
     }

@@ -17,9 +17,10 @@ public sealed interface Entry {
     record Data(long term, long index, long tag, ByteBuffer payload) implements Entry {}
 
     /** The voters from here on, committed or not. Each leader begins its term with one of these. */
-    record Members(long term, long index, List<Integer> voters) implements Entry {
-        public Members {
-            voters = voters.stream().sorted().toList();
+    record Members(long term, long index, Voters voters) implements Entry {
+        /** As {@link Voters#decode}. */
+        public Members(long term, long index, List<Integer> voters) {
+            this(term, index, Voters.decode(voters));
         }
     }
 }

@@ -24,6 +24,9 @@ public final class Eras {
     private static final long ERAS_IN_AN_AGE = LATER_ERAS + 1;
     private static final long UNSAFE_RECOVERIES_COUNTED = 4;
 
+    /** An era begins so far into its age to tell the log's machine that an unsafe recovery has kept all. */
+    private static final long FIRST_TERM_IF_WHOLE = 1_000;
+
     private static final long AGES_OF_15_DIGITS = 10_000_000_000L;
 
     /** A draw is among this share of the ages that are left: two million at first, and a million after 1,500 draws. */
@@ -62,13 +65,16 @@ public final class Eras {
     /**
      * The start of an era of its own, for a replica in that term whose log ends in an earlier era. A log that begins
      * afresh counts as vouched for, since an earlier one of its number may come back.
+     *
+     * @param isWhole it follows an unsafe recovery that lost nothing, if the operator's word is true
      */
-    static long draw(long term, LogEnd end, RandomGenerator random) {
+    static long draw(long term, LogEnd end, boolean isWhole, RandomGenerator random) {
         boolean isEmpty = end.equals(LogEnd.EMPTY);
         long last = ageOf(end.term());
         long unsafeRecoveries = isEmpty || hasUnsafeRecoveryBetween(of(end.term()), of(term)) ? last + 1 : last;
         long spread = Math.max(1, (AGES_OF_15_DIGITS - ageOf(term)) / SHARES);
-        return begin(ageOf(term) + Math.max(1, random.nextLong(spread)), unsafeRecoveries);
+        return begin(ageOf(term) + Math.max(1, random.nextLong(spread)), unsafeRecoveries)
+                + (isWhole && !isEmpty ? FIRST_TERM_IF_WHOLE : 0);
     }
 
     private static long begin(long least, long unsafeRecoveries) {

@@ -50,8 +50,8 @@ final class Follower implements Role {
         if (raft.term() == 0) {
             canvassAtMs = raft.startedMs + (raft.self == raft.founder ? 0 : HEAD_START_MS);
         } else {
-            canvassAtMs =
-                    raft.nowMs + (log.voters().size() == 1 || raft.hasJustDrawn() ? 0 : Canvass.randomWaitMs(raft));
+            canvassAtMs = raft.nowMs
+                    + (log.voters().all().size() == 1 || raft.hasJustDrawn() ? 0 : Canvass.randomWaitMs(raft));
         }
     }
 

@@ -44,7 +44,7 @@ final class Founders {
         }
         List<Long> waiting = founders.stream()
                 .filter(report ->
-                        report.trust() != Trust.CURRENT && report.voters().equals(voters))
+                        report.trust() != Trust.CURRENT && report.voters().all().equals(voters))
                 .map(report -> report.founding().run())
                 .toList();
         boolean haveMet =

@@ -63,7 +63,7 @@ record Histories(List<Integer> placed, Map<Integer, Report> reports) {
         List<Integer> running = side.stream().filter(this::isCurrent).toList();
         return (isMostOf(running, placed) ? 8 : 0)
                 + (hasOutlived(node, rival) ? 4 : 0)
-                + (isMostOf(side, of(node).voters()) ? 2 : 0)
+                + (of(node).voters().haveQuorum(side::contains) ? 2 : 0)
                 + (isMostOf(side, placed) ? 1 : 0);
     }
 

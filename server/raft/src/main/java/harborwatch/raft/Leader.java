@@ -1,6 +1,7 @@
 package harborwatch.raft;
 
 import static harborwatch.raft.Invariant.check;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>It only appends to its own log, and begins its term with a membership entry.
- *   <li>It commits by counting only an entry of its own term, on a majority of disks that includes its own.
- *   <li>It is always one of the voters.
+ *   <li>It commits by counting only an entry of its own term, on a quorum of disks and on its own.
+ *   <li>It is always one of the voters, if only of the outgoing ones.
  *   <li>Once it has resigned, it appends nothing more in its term.
  * </ul>
  */
@@ -135,7 +136,7 @@ final class Leader implements Role {
         }
         // Any one follower of up to three voters makes a majority with this replica. If it is sent only what is on
         // this disk, it commits by storing, and needs no second message. That is worth the wait for a quick disk.
-        boolean oneIsEnough = log.majority() == 2 && log.areMembersCommitted();
+        boolean oneIsEnough = log.majority() == 2 && !log.voters().isJoint() && log.areMembersCommitted();
         long quickUntilMs = raft.writer.quickUntilMs(raft.nowMs);
         boolean holdsBack = oneIsEnough && !resigned && raft.nowMs < quickUntilMs && !isAllDurable();
         long sendable = holdsBack ? log.durableIndex() : log.end().index();
@@ -157,32 +158,44 @@ final class Leader implements Role {
     }
 
     private void commit() {
-        long onMajority = Math.min(log.durableIndex(), storedByFollowers(log.majority() - 1));
+        long onMajority = storedByQuorum(log.durableIndex(), log.durableIndex());
         if (onMajority >= firstIndex) {
             log.commit(onMajority);
             headroom.onCommitted(onMajority, raft.nowMs);
         }
     }
 
-    /** The last entry that this many of the other voters have stored. */
-    private long storedByFollowers(int count) {
-        long best = count == 0 ? Long.MAX_VALUE : -1;
+    /** The last entry, up to {@code last}, that a quorum has stored, if this replica has stored up to {@code own}. */
+    private long storedByQuorum(long own, long last) {
+        long best = isOnQuorum(last, own) ? last : -1;
         for (Replication follower : followers) {
-            if (follower.stored() > best) {
-                int holders = 0;
-                for (Replication other : followers) {
-                    holders += other.isVoter() && other.stored() >= follower.stored() ? 1 : 0;
-                }
-                best = holders >= count ? follower.stored() : best;
-            }
+            long index = follower.stored();
+            best = index > best && index < last && isOnQuorum(index, own) ? index : best;
         }
         return best;
+    }
+
+    private boolean isOnQuorum(long index, long own) {
+        return isQuorum(own >= index, follower -> follower.stored() >= index);
+    }
+
+    private boolean isQuorumWithSelf(Predicate<Replication> counts) {
+        return isQuorum(true, counts);
+    }
+
+    private boolean isQuorumWithoutSelf(Predicate<Replication> counts) {
+        return isQuorum(false, counts);
+    }
+
+    private boolean isQuorum(boolean selfCounts, Predicate<Replication> counts) {
+        return log.voters()
+                .haveQuorum(node -> node == raft.self ? selfCounts : counts.test(requireNonNull(follower(node))));
     }
 
     private void watch() {
         boolean excused = raft.nowMs < excusedUntilMs
                 || (log.commitIndex() < firstIndex && raft.nowMs < sinceMs + FIRST_COMMIT_MS);
-        if (!excused && 1 + countVoters(Replication::answers) < log.majority()) {
+        if (!excused && !isQuorumWithSelf(Replication::answers)) {
             handOver(null, "a majority does not answer");
         } else if (reachesNoMajority()) {
             raft.standAside();
@@ -190,7 +203,7 @@ final class Leader implements Role {
         } else if (hasDiskStalled()) {
             raft.node.onDiskTrouble();
             resign("its disk has stalled");
-        } else if (!raft.node.room().takesLoad() && !excused && countVoters(Replication::hasRoom) >= log.majority()) {
+        } else if (!raft.node.room().takesLoad() && !excused && isQuorumWithoutSelf(Replication::hasRoom)) {
             resign("its disk is nearly full");
         } else if (!raft.node.canServe()) {
             yieldTo(Replication::isFit, "its node cannot serve");
@@ -199,23 +212,23 @@ final class Leader implements Role {
 
     /** Only if enough of them answer to elect another. Otherwise it would win again, and only delay a slow catching up. */
     private boolean reachesNoMajority() {
-        return 1 + countVoters(follower -> !follower.isStalled()) < log.majority()
-                && countVoters(Replication::isPrompt) >= log.majority();
+        return !isQuorumWithSelf(follower -> !follower.isStalled()) && isQuorumWithoutSelf(Replication::isPrompt);
     }
 
     /** Timed from when a majority without this replica has an entry: if all disks are slow, no one would do better. */
     private boolean hasDiskStalled() {
         if (log.durableIndex() >= awaitedWrite) {
-            awaitedWrite = isAllDurable() ? -1 : storedByFollowers(log.majority());
+            awaitedWrite = isAllDurable() ? -1 : storedByQuorum(-1, log.end().index());
             awaitedSinceMs = raft.nowMs;
         }
         return raft.nowMs - awaitedSinceMs >= Writer.STALL_MS;
     }
 
     boolean hasRoom() {
-        int answering = countVoters(Replication::answers);
         return raft.node.room().takesLoad()
-                && countVoters(Replication::hasRoom) >= Math.min(answering, log.majority() - 1);
+                && (isQuorumWithSelf(Replication::hasRoom)
+                        || followers.stream()
+                                .noneMatch(other -> other.isVoter() && other.answers() && !other.hasRoom()));
     }
 
     boolean areLinksFull() {
@@ -228,7 +241,7 @@ final class Leader implements Role {
 
     @Override
     public boolean isFed() {
-        return 1 + countVoters(Replication::isPrompt) >= log.majority();
+        return isQuorumWithSelf(Replication::isPrompt);
     }
 
     List<Integer> caughtUp() {
@@ -312,14 +325,6 @@ final class Leader implements Role {
 
     boolean hasResigned() {
         return resigned;
-    }
-
-    private int countVoters(Predicate<Replication> test) {
-        int count = 0;
-        for (Replication follower : followers) {
-            count += follower.isVoter() && test.test(follower) ? 1 : 0;
-        }
-        return count;
     }
 
     private @Nullable Replication follower(int node) {

@@ -16,6 +16,7 @@ public final class LocalNode {
     private final Set<Integer> originals = ConcurrentHashMap.newKeySet();
     private volatile Room room = Room.AMPLE;
     private volatile boolean canServe = true;
+    private volatile boolean allowsJointVoters = true;
     private volatile long diskGoodFromMs = Long.MIN_VALUE;
 
     /** Ids count from 1. */
@@ -31,6 +32,11 @@ public final class LocalNode {
     /** Whether the rest of the node could make use of leading. If not, its logs are handed to nodes that could. */
     public void setCanServe(boolean can) {
         canServe = can;
+    }
+
+    /** If not, members change one at a time, since 0.13.0 would misread {@link Voters} that are joint. */
+    public void setAllowsJointVoters(boolean allows) {
+        allowsJointVoters = allows;
     }
 
     /** The disk has stalled or failed, so for a while this node is the last choice to lead. */
@@ -59,6 +65,10 @@ public final class LocalNode {
 
     Room room() {
         return room;
+    }
+
+    boolean allowsJointVoters() {
+        return allowsJointVoters;
     }
 
     boolean canServe() {

@@ -8,7 +8,12 @@ import java.util.List;
  *
  * @param voters the log's members, or none while the vote gate has not opened since the reboot
  */
-public record Mark(Progress progress, List<Integer> voters) {
+public record Mark(Progress progress, Voters voters) {
+    /** As {@link Voters#decode}. */
+    public Mark(Progress progress, List<Integer> voters) {
+        this(progress, Voters.decode(voters));
+    }
+
     /** For a replica that has put a peer's checkpoint on its disk, which a start must not take for another disk. */
     public Mark raisedTo(LogEnd checkpoint) {
         return new Mark(progress.max(new Progress(checkpoint.term(), checkpoint)), voters);

@@ -3,7 +3,6 @@ package harborwatch.raft;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -11,14 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a leader's voters toward those that were asked for (thesis, 4.1 and 4.2).
+ * Moves a leader's voters to those that were asked for, through {@link Voters} that are joint (thesis, 4.2 and 4.3).
  *
  * <ul>
- *   <li>One voter is added or removed at a time, so that any old majority meets any new one.
  *   <li>The last membership entry is committed first. The leader's term begins with one, so no change comes before a
  *       commit in that term, which the thesis's erratum requires.
- *   <li>A newcomer is a learner until it has caught up and its vote gate is open. Only the leader knows of learners.
- *   <li>A log that grows waits for all its newcomers, since half of an even number of voters may be in one site.
+ *   <li>A newcomer is a learner until all have caught up and their vote gates are open. Only the leader knows of learners.
+ *   <li>Joint voters that are committed only ever give way to their incoming ones, whoever leads and whatever was asked since.
  *   <li>A leader never removes itself, and never sends a voter the entry that removes it. So no replica has to
  *       stand or lead while its own log leaves it out.
  * </ul>
@@ -44,11 +42,11 @@ final class MemberChange {
     }
 
     boolean isUnderWay() {
-        return !goal.isEmpty();
+        return !goal.isEmpty() || log.voters().isJoint();
     }
 
     boolean isStaying(Replication follower) {
-        return goal.contains(follower.node);
+        return (log.voters().isJoint() ? log.voters().incoming() : goal).contains(follower.node);
     }
 
     void aimAt(Collection<Integer> nodes) {
@@ -59,7 +57,7 @@ final class MemberChange {
     /** Makes the leader's followers match the voters and the newcomers. */
     void replicateToAll() {
         Set<Integer> wanted = new TreeSet<>(goal);
-        wanted.addAll(log.voters());
+        wanted.addAll(log.voters().all());
         wanted.remove(raft.self);
         followers.removeIf(follower -> !wanted.remove(follower.node));
         wanted.forEach(node -> followers.add(new Replication(raft, node)));
@@ -68,39 +66,30 @@ final class MemberChange {
 
     /** Takes the next step if it can. True if all that is left is for this replica to go. */
     boolean advance() {
-        if (goal.isEmpty() || !log.areMembersCommitted()) {
+        if (!isUnderWay() || !log.areMembersCommitted()) {
             return false;
         }
-        List<Replication> learners =
-                followers.stream().filter(follower -> !follower.isVoter()).toList();
-        if (!learners.isEmpty()) {
-            promoteOneOf(learners);
+        Voters now = log.voters();
+        if (!now.isJoint() && !areNewcomersReady()) {
             return false;
         }
-        // A silent voter goes first, since the next step needs a majority of those that are left.
-        Optional<Replication> leaving = followers.stream()
-                .filter(follower -> !isStaying(follower))
-                .min(Comparator.comparing(Replication::answers));
-        if (leaving.isPresent()) {
-            remove(leaving.get());
-        } else if (goal.contains(raft.self)) {
-            goal = Set.of();
-        } else {
+        Voters next = now.isJoint() ? Voters.of(now.incoming()) : stepFrom(now.incoming());
+        if (!next.contains(raft.self)) {
             return true;
+        }
+        if (next.equals(now)) {
+            goal = Set.of();
+        } else if (next.haveQuorum(this::isPrompt)) {
+            append(next);
         }
         return false;
     }
 
-    private void promoteOneOf(List<Replication> learners) {
-        List<Integer> ready = learners.stream()
-                .filter(learner -> learner.isCaughtUp() && learner.isWhole())
-                .map(learner -> learner.node)
-                .toList();
-        boolean waitsForAll = goal.size() > log.voters().size() && log.voters().size() % 2 == 1;
-        if (ready.size() >= (waitsForAll ? learners.size() : 1)) {
-            append(Stream.concat(log.voters().stream(), Stream.of(ready.getFirst()))
-                    .toList());
-            return;
+    private boolean areNewcomersReady() {
+        List<Replication> learners =
+                followers.stream().filter(follower -> !follower.isVoter()).toList();
+        if (learners.stream().allMatch(learner -> learner.isCaughtUp() && learner.isWhole())) {
+            return true;
         }
         if (learners.stream()
                 .anyMatch(learner -> learner.stalledForMs() > GIVE_UP_AFTER_STALL_MS
@@ -108,20 +97,37 @@ final class MemberChange {
             logger.info("a newcomer does not answer, or gets no entries group={} members={}", raft.group, goal);
             aimAt(List.of());
         }
+        return false;
     }
 
-    private void remove(Replication leaving) {
-        List<Integer> left =
-                log.voters().stream().filter(node -> node != leaving.node).toList();
-        long answering = followers.stream()
-                .filter(follower -> left.contains(follower.node) && follower.isPrompt())
-                .count();
-        if (1 + answering > left.size() / 2) {
-            append(left);
+    private Voters stepFrom(List<Integer> voters) {
+        if (goal.equals(Set.copyOf(voters))) {
+            return Voters.of(goal);
         }
+        if (raft.node.allowsJointVoters()) {
+            return new Voters(List.copyOf(goal), voters);
+        }
+        // Beside 0.13.0, one voter comes or goes, so that old and new majorities meet. Newcomers go first, then the
+        // silent.
+        Set<Integer> next = new TreeSet<>(voters);
+        int changing = Stream.concat(goal.stream(), voters.stream())
+                .filter(node -> goal.contains(node) != next.contains(node))
+                .min(Comparator.<Integer, Boolean>comparing(next::contains)
+                        .thenComparing(node -> node == raft.self)
+                        .thenComparing(this::isPrompt)
+                        .thenComparing(Comparator.naturalOrder()))
+                .orElseThrow();
+        var _ = next.add(changing) || next.remove(changing);
+        return Voters.of(next);
     }
 
-    private void append(List<Integer> voters) {
+    private boolean isPrompt(int node) {
+        return node == raft.self || followers.stream().anyMatch(other -> other.node == node && other.isPrompt());
+    }
+
+    private void append(Voters voters) {
+        logger.info(
+                "changing voters group={} incoming={} outgoing={}", raft.group, voters.incoming(), voters.outgoing());
         log.append(new Entry.Members(raft.term(), log.end().index() + 1, voters));
         replicateToAll();
     }

@@ -65,21 +65,23 @@ public sealed interface Message {
      * What a replica says of itself to one whose vote gate is shut, or that does not know its era.
      *
      * @param settledLeader it leads, and has committed its first entry and its last change of members
+     * @param intact its disk showed no loss, before any operator's word that the log has yet to go on from
      */
     record Report(
             long term,
             long run,
             LogEnd end,
             Trust trust,
-            List<Integer> voters,
+            Voters voters,
             boolean settledLeader,
             Lineage lineage,
-            Founding founding)
+            Founding founding,
+            boolean intact)
             implements Message {
         /** What it shows if its log is of a history that gives way: no more than the oldest of copies would. */
         Report withoutLog() {
             Trust left = trust == Trust.CURRENT ? Trust.UNPROVEN : trust;
-            return new Report(term, run, LogEnd.EMPTY, left, List.of(), false, Lineage.NONE, founding);
+            return new Report(term, run, LogEnd.EMPTY, left, Voters.NONE, false, Lineage.NONE, founding, false);
         }
     }
 

@@ -58,6 +58,7 @@ public final class Raft {
     private long term;
     private int votedFor;
     private boolean retiring;
+    private boolean wasIntact;
     private long standsFromMs = Long.MIN_VALUE;
     private long shownCommit;
     private long appliedIndex;
@@ -191,9 +192,9 @@ public final class Raft {
     }
 
     /**
-     * On a leader, makes these nodes the voters, in place of any earlier wish. It adds one at a time, once all have
-     * caught up, and then removes one at a time. If it is to go itself it hands over, and its successor must be asked
-     * to finish. {@link #status} shows the outcome. False if this replica does not lead.
+     * On a leader, makes these nodes the voters, in place of any earlier wish. It waits until all the newcomers
+     * have caught up. If it is to go itself it hands over, and its successor must be asked to finish.
+     * {@link #status} shows the outcome. False if this replica does not lead.
      */
     public boolean setMembers(Collection<Integer> nodes) {
         check(!nodes.isEmpty(), "there must be a member of log", group);
@@ -300,7 +301,7 @@ public final class Raft {
                         && log.knowsTermAt(shownCommit)
                         && log.at(shownCommit).term() == term,
                 role instanceof Follower follower && follower.isBehind(),
-                log.voters(),
+                log.voters().all(),
                 role instanceof Leader leader ? leader.caughtUp() : List.of(),
                 role instanceof Leader leader && leader.isChangingMembers(),
                 gate.waitingFor(),
@@ -356,6 +357,7 @@ public final class Raft {
     /** Follows in that term, if it is a later one. */
     void enter(long laterTerm) {
         if (laterTerm > term) {
+            wasIntact = isIntact();
             term = laterTerm;
             votedFor = 0;
             writer.saveTerm(term);
@@ -378,7 +380,7 @@ public final class Raft {
             become(new Candidate(this));
         } else {
             // It must canvass once more, since a majority is in a term before anyone stands for the next.
-            drawnTerm = Eras.draw(term, log.end(), random);
+            drawnTerm = Eras.draw(term, log.end(), followsUnsafeRecovery() && gate.holdsAllOfAnIntactQuorum(), random);
             enterWithoutVote(drawnTerm);
         }
     }
@@ -388,6 +390,16 @@ public final class Raft {
         long era = Eras.of(term);
         return (drawnTerm > 0 && era == Eras.of(drawnTerm))
                 || (era == Eras.of(log.end().term()) && (isOriginal || log.end().index() >= 0));
+    }
+
+    /** Whether an operator has vouched for the log since this replica's last entry. */
+    boolean followsUnsafeRecovery() {
+        return Eras.hasUnsafeRecoveryBetween(Eras.of(log.end().term()), Eras.of(term));
+    }
+
+    /** See {@link Message.Report#intact}. */
+    boolean isIntact() {
+        return followsUnsafeRecovery() ? wasIntact : writer.incomplete().isEmpty();
     }
 
     boolean hasJustDrawn() {
@@ -444,7 +456,7 @@ public final class Raft {
     }
 
     void sendToVoters(Message message) {
-        for (int voter : log.voters()) {
+        for (int voter : log.voters().all()) {
             if (voter != self) {
                 send(voter, message);
             }

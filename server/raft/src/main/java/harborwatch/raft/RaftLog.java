@@ -24,7 +24,7 @@ final class RaftLog {
     private static final long MOST_DURABLE_BYTES_KEPT = 16 << 20;
     private static final int BYTES_PER_ENTRY = 1024;
 
-    private List<Integer> firstVoters;
+    private Voters firstVoters;
     /** The term from each index on. The first key is the earliest entry whose term is known. */
     private final NavigableMap<Long, Long> terms = new TreeMap<>();
 
@@ -38,7 +38,7 @@ final class RaftLog {
     private long commitIndex;
 
     RaftLog(Saved saved, List<Integer> firstVoters) {
-        this.firstVoters = firstVoters.stream().sorted().toList();
+        this.firstVoters = Voters.of(firstVoters);
         memberships = new ArrayList<>(saved.members());
         firstIndex = saved.firstIndex();
         end = saved.checkpoint();
@@ -95,15 +95,16 @@ final class RaftLog {
     }
 
     void setFirstVoters(List<Integer> nodes) {
-        firstVoters = nodes.stream().sorted().toList();
+        firstVoters = Voters.of(nodes);
     }
 
-    List<Integer> voters() {
+    Voters voters() {
         return memberships.isEmpty() ? firstVoters : memberships.getLast().voters();
     }
 
+    /** Of the incoming voters. Only for pacing, since joint voters need more. */
     int majority() {
-        return voters().size() / 2 + 1;
+        return voters().incoming().size() / 2 + 1;
     }
 
     boolean areMembersCommitted() {

@@ -90,8 +90,8 @@ final class Vetting {
         if (raft.nowMs >= askAtMs) {
             askAtMs = raft.nowMs + ASK_EVERY_MS;
             rivals = histories.isStray(peer) ? Set.of() : new TreeSet<>(Set.of(raft.self, peer));
-            Set<Integer> voters = new TreeSet<>(own.voters());
-            voters.addAll(theirs.voters());
+            Set<Integer> voters = new TreeSet<>(own.voters().all());
+            voters.addAll(theirs.voters().all());
             voters.remove(raft.self);
             voters.forEach(raft.gate::askForReport);
         }

@@ -105,7 +105,7 @@ final class VoteGate {
     }
 
     private boolean isBehindItsMark() {
-        return !open && mark != null && !mark.voters().isEmpty() && !admits(log.end());
+        return !open && mark != null && !mark.voters().equals(Voters.NONE) && !admits(log.end());
     }
 
     boolean takesPart() {
@@ -139,7 +139,8 @@ final class VoteGate {
                         guide.voters(),
                         false,
                         guide.lineage(),
-                        own.founding());
+                        own.founding(),
+                        own.intact());
     }
 
     private boolean hasReachedTarget(LogEnd own) {
@@ -175,6 +176,20 @@ final class VoteGate {
         raft.send(node, new Message.ReportRequest(0, run));
     }
 
+    void askVotersForReports() {
+        raft.sendToVoters(new Message.ReportRequest(0, run));
+    }
+
+    /** Every commit was on a quorum. So if these disks are current, as the operator has said, this log has them all. */
+    boolean holdsAllOfAnIntactQuorum() {
+        Map<Integer, Report> fresh = freshReports();
+        return new Histories(placed, fresh).rivals().isEmpty()
+                && log.voters().haveQuorum(voter -> {
+                    Report report = fresh.get(voter);
+                    return report != null && report.intact() && !log.end().isBefore(report.end());
+                });
+    }
+
     void onAsked(int by, long itsRun) {
         if (raft.term() == 0) {
             founders.onMet(by, itsRun);
@@ -194,7 +209,7 @@ final class VoteGate {
         // A disk that has lost entries may name the wrong members. So may the mark, beside a log that goes as far.
         boolean markKnowsBest =
                 isBehindItsMark() && heard.values().stream().noneMatch(peer -> admits(peer.report.end()));
-        List<Integer> voters = mark != null && markKnowsBest ? mark.voters() : log.voters();
+        Voters voters = mark != null && markKnowsBest ? mark.voters() : log.voters();
         return new Report(
                 raft.term(),
                 askersRun,
@@ -203,7 +218,8 @@ final class VoteGate {
                 voters,
                 raft.isSettledLeader(),
                 log.lineage(),
-                founders.report());
+                founders.report(),
+                raft.isIntact());
     }
 
     long poll() {
@@ -355,7 +371,7 @@ final class VoteGate {
         var promised = new Progress(
                 Math.max(raft.writer.savedTerm(), target.term()),
                 open ? durable : isAstray() ? target.end() : durable.max(target.end()));
-        var next = new Mark(promised, open ? log.voters() : mark == null ? List.of() : mark.voters());
+        var next = new Mark(promised, open ? log.voters() : mark == null ? Voters.NONE : mark.voters());
         if (!next.equals(mark)) {
             mark = next;
             raft.effects.mark(next);

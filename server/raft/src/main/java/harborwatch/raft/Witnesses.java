@@ -46,7 +46,7 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
     }
 
     List<Integer> voters() {
-        return mostComplete().voters();
+        return mostComplete().voters().all();
     }
 
     /** Of equal logs, the asker's own counts. */
@@ -67,25 +67,25 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
         voters().stream()
                 .map(reports::get)
                 .filter(report -> report != null && report.end().equals(LogEnd.EMPTY))
-                .forEach(report -> holders.addAll(report.voters()));
+                .forEach(report -> holders.addAll(report.voters().all()));
         return holders;
     }
 
-    /** Whether every majority, of these members or of the next ones, has a witness that has forgotten nothing. */
+    /** Whether every quorum, of these members or of the next ones, has a witness that has forgotten nothing. */
     boolean areEnough() {
         List<Integer> voters = voters();
         boolean allHeard = reports.keySet().containsAll(voters);
         // An unproven disk may be an old copy, so it counts only when no better witness can exist.
         boolean noneBetter = reports.keySet().containsAll(possibleHolders());
-        long sound = voters.stream()
-                .map(reports::get)
-                .filter(Objects::nonNull)
-                .filter(report -> report.trust() == Trust.CURRENT || (noneBetter && report.trust() == Trust.UNPROVEN))
-                .count();
+        int lead = mostComplete().voters().lead(voter -> {
+            Report report = reports.get(voter);
+            return report != null
+                    && (report.trust() == Trust.CURRENT || (noneBetter && report.trust() == Trust.UNPROVEN));
+        });
         // Half will do, so that a log of two can mend one disk. But half may have missed the next change of members,
         // and all that followed, so the nodes that hold the log now must be heard as well.
         boolean halfWillDo = allHeard && reports.keySet().containsAll(placed);
-        return 2 * sound > voters.size() || (halfWillDo && 2 * sound == voters.size()) || (allHeard && areAllBlank());
+        return lead > 0 || (halfWillDo && lead == 0) || (allHeard && areAllBlank());
     }
 
     /** Whether nobody can still be holding a vote or a confirmation of the asker's that these reports do not cover. */
@@ -95,7 +95,7 @@ record Witnesses(int self, List<Integer> placed, Map<Integer, Report> reports) {
                 || reports.size() == 1
                 || reports.values().stream()
                         .filter(report -> report.settledLeader() && report.term() == term)
-                        .map(Report::voters)
+                        .map(report -> report.voters().all())
                         .anyMatch(voters ->
                                 !voters.contains(self) || reports.keySet().containsAll(voters));
     }

@@ -73,7 +73,7 @@ final class Writer {
             underWay = new Write(
                     isStateSaved() ? null : wanted,
                     log.slice(log.durableIndex() + 1, underWayUpTo, Long.MAX_VALUE),
-                    log.voters().equals(onlySelf));
+                    log.voters().all().equals(onlySelf));
             effects.write(underWay);
         }
     }

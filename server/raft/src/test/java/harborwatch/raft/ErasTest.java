@@ -15,6 +15,6 @@ final class ErasTest {
     }
 
     private static long drawn(int seed) {
-        return Eras.of(Eras.draw(TERM, new LogEnd(TERM, 9), new SplittableRandom(seed)));
+        return Eras.of(Eras.draw(TERM, new LogEnd(TERM, 9), false, new SplittableRandom(seed)));
     }
 }

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class WitnessesTest {
     private static final List<Integer> THREE = List.of(1, 2, 3);
     private static final List<Integer> FIVE = List.of(1, 2, 3, 4, 5);
-    private static final Report BLANK =
-            new Report(0, 0, LogEnd.EMPTY, INCOMPLETE, THREE, false, Lineage.NONE, Message.Founding.UNTOLD);
+    private static final Report BLANK = new Report(
+            0, 0, LogEnd.EMPTY, INCOMPLETE, Voters.of(THREE), false, Lineage.NONE, Message.Founding.UNTOLD, false);
 
     @Test
     void aBrandNewLogStartsOnlyWhenAllItsMembersSaySo() {
@@ -71,7 +71,15 @@ class WitnessesTest {
         Report old = report(UNPROVEN, THREE);
         Report behind = report(CURRENT, THREE);
         var rejoining = new Report(
-                0, 0, LogEnd.EMPTY, INCOMPLETE, List.of(1, 2, 4), false, Lineage.NONE, Message.Founding.UNTOLD);
+                0,
+                0,
+                LogEnd.EMPTY,
+                INCOMPLETE,
+                Voters.of(List.of(1, 2, 4)),
+                false,
+                Lineage.NONE,
+                Message.Founding.UNTOLD,
+                false);
 
         assertThat(heard(old, behind, rejoining).areEnough()).isFalse();
         assertThat(heard(old, behind, rejoining, behind).areEnough()).isTrue();
@@ -81,7 +89,15 @@ class WitnessesTest {
     void onlyALeaderWhoseVotersAreAllHeardSparesTheFence() {
         Report follower = report(CURRENT, FIVE);
         var leader = new Report(
-                follower.term(), 0, follower.end(), CURRENT, FIVE, true, Lineage.NONE, Message.Founding.UNTOLD);
+                follower.term(),
+                0,
+                follower.end(),
+                CURRENT,
+                Voters.of(FIVE),
+                true,
+                Lineage.NONE,
+                Message.Founding.UNTOLD,
+                false);
 
         assertThat(heard(BLANK, leader, follower, follower, follower).leaveNoPromiseOpen())
                 .isTrue();
@@ -92,7 +108,8 @@ class WitnessesTest {
     }
 
     private static Report report(Trust trust, List<Integer> voters) {
-        return new Report(2, 0, new LogEnd(2, 9), trust, voters, false, Lineage.NONE, Message.Founding.UNTOLD);
+        return new Report(
+                2, 0, new LogEnd(2, 9), trust, Voters.of(voters), false, Lineage.NONE, Message.Founding.UNTOLD, false);
     }
 
     private static Witnesses heard(Report... fromNodeOneOn) {

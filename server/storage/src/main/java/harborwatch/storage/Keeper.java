@@ -195,7 +195,7 @@ final class Keeper implements RunningLog.Owner {
         String damage = folder.store().damage();
         List<Entry.Members> members = disk.saved().members();
         List<Integer> voters =
-                members.isEmpty() ? parts.members() : members.getLast().voters();
+                members.isEmpty() ? parts.members() : members.getLast().voters().all();
         Status last = stoppedForDamage;
         stoppedForDamage = null;
         if (damage != null && (last != null || voters.equals(List.of(services.self())))) {

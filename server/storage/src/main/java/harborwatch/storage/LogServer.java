@@ -61,6 +61,11 @@ public final class LogServer implements Closeable {
             return true;
         }
 
+        /** False while a node of 0.13.0 may hold one of the logs. */
+        default boolean allowsJointVoters() {
+            return true;
+        }
+
         /** A follower has stored entries of a log that is led from here. */
         default void onAppended(int follower, long tookMs) {}
 
@@ -83,7 +88,10 @@ public final class LogServer implements Closeable {
         DiskRoom room = new DiskRoom(DiskSpace.at(settings.dataFolder));
         services = new Services(
                 links.self(),
-                new Driver(links, workers, room, listener::canServe),
+                new Driver(links, workers, room, node -> {
+                    node.setCanServe(listener.canServe());
+                    node.setAllowsJointVoters(listener.allowsJointVoters());
+                }),
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),
                 new StateBuffer(),

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.raft.Entry;
 import harborwatch.raft.Message;
+import harborwatch.raft.Voters;
 import harborwatch.storage.disk.DurableFiles;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,17 +17,65 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveTest extends LogFixture {
     @Test
-    void membersChangeOneAtATime() throws Exception {
+    void besideAnEarlierReleaseMembersChangeOneAtATime() throws Exception {
+        nodes.allowsJointVoters = false;
         start(1, 2, 3);
         write(1, 100);
         start(4, THREE);
+        start(5, THREE);
+        int leader = leader();
+        List<Integer> others = THREE.stream().filter(node -> node != leader).toList();
+        Map<Long, Voters> sent = new ConcurrentSkipListMap<>();
+        nodes.network.filter = (_, _, message) -> {
+            membersIn(message).forEach(members -> sent.put(members.index(), members.voters()));
+            return false;
+        };
 
-        // Node 5 never runs, so the move gets no further than its first step.
-        await("a step that adds only node 4", () -> {
-            Replica<Ledger> leader = replica(leader());
-            var _ = leader.setMembers(List.of(1, 4, 5));
-            return Set.copyOf(leader.status().members()).equals(Set.of(1, 2, 3, 4));
-        });
+        replica(leader).setMembers(List.of(leader, 4, 5)).join();
+
+        assertThat(sent.values().stream().distinct().filter(voters -> voters.contains(4) || voters.contains(5)))
+                .containsExactly(
+                        Voters.of(List.of(1, 2, 3, 4)),
+                        Voters.of(List.of(1, 2, 3, 4, 5)),
+                        Voters.of(List.of(leader, others.getLast(), 4, 5)),
+                        Voters.of(List.of(leader, 4, 5)));
+    }
+
+    @Test
+    void jointVotersOutlastARebootOfAllAndTheMoveThenEndsByItself() throws Exception {
+        start(1, 2, 3);
+        write(1, 100);
+        awaitComplete(1, 2, 3);
+        start(4, THREE);
+        start(5, THREE);
+        int leader = leader();
+        nodes.network.filter = (_, to, message) -> to > 3
+                && membersIn(message).anyMatch(members -> members.voters().isJoint());
+        var _ = replica(leader).setMembers(List.of(leader, 4, 5));
+        await(
+                "the joint voters",
+                () -> THREE.stream()
+                        .allMatch(node -> replica(node).status().members().size() == 5));
+        for (int node = 1; node <= 5; node++) {
+            stop(node);
+            nodes.clearMarks(node);
+        }
+
+        nodes.network.filter = (_, _, _) -> false;
+        for (int node = 1; node <= 5; node++) {
+            start(node, THREE);
+        }
+
+        await(
+                "the end of the move",
+                () -> Set.copyOf(replica(4).status().members()).equals(Set.of(leader, 4, 5)));
+        write(1, 100);
+        awaitComplete(leader, 4, 5);
+    }
+
+    private static Stream<Entry.Members> membersIn(Object message) {
+        List<Entry> entries = message instanceof Message.Append append ? append.entries() : List.of();
+        return entries.stream().filter(Entry.Members.class::isInstance).map(Entry.Members.class::cast);
     }
 
     @Test

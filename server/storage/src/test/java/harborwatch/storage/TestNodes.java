@@ -15,6 +15,7 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
     Retention retention;
+    volatile boolean allowsJointVoters = true;
 
     private final Path root;
     private final Map<Integer, TestNetwork.Links> links = new ConcurrentHashMap<>();
@@ -69,6 +70,11 @@ final class TestNodes implements AutoCloseable, LogServer.Listener {
 
     @Override
     public void onLeader(int group, int node, long term) {}
+
+    @Override
+    public boolean allowsJointVoters() {
+        return allowsJointVoters;
+    }
 
     @Override
     public void onFatal(int group, Throwable failure) {

@@ -1,8 +1,5 @@
 package harborwatch.clustersim;
 
-import java.util.OptionalLong;
-import harborwatch.node.gossip.Witness;
-import harborwatch.node.gossip.MajorityLease;
 import harborwatch.control.state.StateCopy;
 import harborwatch.history.History;
 import harborwatch.model.CellMap;
@@ -10,7 +7,9 @@ import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Starvation;
+import harborwatch.node.gossip.Witness;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
@@ -36,6 +35,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -93,7 +93,8 @@ final class NodeProcess implements Directory, LocalShards {
                 () -> nowMs() + skewMs + cluster.host(node).clockErrorMs,
                 this::nowMs);
         var lease = new MajorityLease(peers, copy, new Witness(OptionalLong.empty(), _ -> {}), level, this::nowMs);
-        contact = new Contact(gossip, copy, lease, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
+        contact = new Contact(
+                gossip, copy, lease, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
         context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
                 .judgedBy(() -> cluster.rules)
                 .keptBy(() -> cluster.keeper);

@@ -317,6 +317,7 @@ paths:
     delete:
       operationId: revokeToken
       summary: Revokes a token, and cuts its open streams
+      description: While most nodes cannot be reached, the revocation is saved but not confirmed, and the status is 503.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:

@@ -1,11 +1,10 @@
 package harborwatch.node.gossip;
 
-import java.util.function.IntPredicate;
-import harborwatch.services.ApiException;
 import static harborwatch.node.gossip.Gossip.BEAT_EVERY_MS;
 import static harborwatch.node.gossip.Gossip.DOWN_AFTER_MS;
 
 import harborwatch.control.state.StateCopy;
+import harborwatch.services.ApiException;
 import harborwatch.services.access.Confirmation;
 import harborwatch.services.access.Freshness;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,6 +31,9 @@ public final class Contact implements Freshness {
     private static final Logger log = LoggerFactory.getLogger(Contact.class);
     // The first heartbeats on a link that returns are old ones, which know of nothing new.
     private static final long CATCH_UP_MS = 1000;
+
+    /** Heartbeats may be held up by a pause that is just too short to notice, and then count as long again. */
+    static final long LONGEST_UNAWARE_MS = 2 * DOWN_AFTER_MS + 2 * BEAT_EVERY_MS;
 
     /** Soon enough to have the lease before the controller's nodes count as down. */
     private static final long SEEK_LEASE_AFTER_MS = 600;
@@ -80,7 +83,8 @@ public final class Contact implements Freshness {
     /** To be called with each heartbeat. */
     public synchronized void review() {
         long nowMs = monotonicMs.getAsLong();
-        if (!isConfirmed() || !part(node -> gossip.silentForMs(node) < SEEK_LEASE_AFTER_MS).holdsController()) {
+        if (!isConfirmed()
+                || !part(node -> gossip.silentForMs(node) < SEEK_LEASE_AFTER_MS).holdsController()) {
             lease.renew();
         }
         boolean inTouch = isInTouch();
@@ -122,9 +126,7 @@ public final class Contact implements Freshness {
         // In this order, since a node goes from cut off, through catching up, to being confirmed.
         return !isCutOff()
                 && catchingUpForMs() == 0
-                && ((!withoutController && isConfirmed())
-                        || lease.holds()
-                        || (servesInMinority && !hearsController()));
+                && ((!withoutController && isConfirmed()) || lease.holds() || (servesInMinority && !hearsController()));
     }
 
     /** Whether the controller's leader has confirmed this node's copy since the node was last away. */
@@ -160,7 +162,7 @@ public final class Contact implements Freshness {
                 .thenCompose(silent -> silent.isEmpty()
                         ? CompletableFuture.completedFuture(Confirmation.BY_ALL)
                         : CompletableFuture.supplyAsync(
-                                () -> confirmation(silent, version), afterMs.apply(DOWN_AFTER_MS + CATCH_UP_MS)));
+                                () -> confirmation(silent, version), afterMs.apply(LONGEST_UNAWARE_MS)));
     }
 
     @Override
@@ -168,8 +170,9 @@ public final class Contact implements Freshness {
         long version = copy.get().version();
         return copy.spread()
                 .thenCompose(silent -> outlast(silent, version, DOWN_AFTER_MS + CATCH_UP_MS)
-                        .thenRun(() -> requireHalf(
-                                silent.stream().filter(node -> !gossip.isUp(node)).toList())));
+                        .thenRun(() -> requireHalf(silent.stream()
+                                .filter(node -> !gossip.isUp(node))
+                                .toList())));
     }
 
     /** Gives the nodes that lack this one's copy, once those are too few to give each other a lease. */
@@ -190,7 +193,8 @@ public final class Contact implements Freshness {
         if (part(lacking::contains).holdsMostMembers()) {
             throw new ApiException(
                     503,
-                    "the change is saved, but not confirmed: nodes " + lacking + " are most of the cluster, and may be serving"
+                    "the change is saved, but not confirmed: nodes " + lacking
+                            + " are most of the cluster, and may be serving"
                             + " without it. Restore their links, or remove them if they are lost, and send it again");
         }
     }
@@ -223,7 +227,9 @@ public final class Contact implements Freshness {
         if (catchingUpForMs() > 0) {
             return Optional.of("this node is catching up with the others");
         }
-        return isCurrent() ? Optional.empty() : Optional.of("neither the controller's leader nor most nodes have confirmed this node's tokens");
+        return isCurrent()
+                ? Optional.empty()
+                : Optional.of("neither the controller's leader nor most nodes have confirmed this node's tokens");
     }
 
     /**
@@ -234,7 +240,9 @@ public final class Contact implements Freshness {
         List<Integer> unconfirmed =
                 silent.stream().filter(node -> lacks(node, version)).toList();
         return new Confirmation(
-                unconfirmed, part(unconfirmed::contains).holdsSomeLog() || unconfirmed.stream().anyMatch(gossip::isUp));
+                unconfirmed,
+                part(unconfirmed::contains).holdsSomeLog()
+                        || unconfirmed.stream().anyMatch(gossip::isUp));
     }
 
     private boolean isInTouch() {

@@ -1,7 +1,5 @@
 package harborwatch.node.gossip;
 
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import harborwatch.control.state.StateCopy;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -13,7 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 
 /**
@@ -96,8 +96,7 @@ public final class MajorityLease {
     /** An earlier answer is kept until it is reached, or a state that keeps changing would never be. */
     private void onAnswer(int node, Answer answer) {
         synchronized (this) {
-            toCatchUpWith.merge(
-                    node, answer, (old, next) -> next.askedAtMs - old.askedAtMs < LASTS_MS ? old : next);
+            toCatchUpWith.merge(node, answer, (old, next) -> next.askedAtMs - old.askedAtMs < LASTS_MS ? old : next);
             credit(node);
         }
         copy.onPeerAt(node, answer.version);

@@ -1,9 +1,5 @@
 package harborwatch.node.gossip;
 
-import java.util.concurrent.Future;
-import java.util.OptionalLong;
-import harborwatch.model.Levels;
-import harborwatch.stream.cluster.ClusterLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
@@ -18,8 +14,10 @@ import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Topology;
+import harborwatch.model.Levels;
 import harborwatch.node.FakeNetwork;
 import harborwatch.services.access.Confirmation;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.testing.KnownBug;
 import java.io.IOException;
@@ -27,10 +25,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -133,7 +133,7 @@ final class ContactTest {
         node(2).copy.install(node(1).copy.get());
         reaches = (_, to) -> to != 3;
         paused.clear();
-        pass(3000);
+        pass(Contact.LONGEST_UNAWARE_MS + Gossip.BEAT_EVERY_MS);
         assertThat(revoked).isCompletedWithValue(new Confirmation(List.of(3), true));
     }
 
@@ -151,7 +151,7 @@ final class ContactTest {
             }
             cutOff(apart);
             CompletableFuture<Confirmation> revoked = revokeOn(deciding.getFirst());
-            pass(2600);
+            pass(Contact.LONGEST_UNAWARE_MS);
 
             boolean hasMostNodes = 2 * apart.size() > count;
             assertThat(revoked.state())
@@ -366,7 +366,8 @@ final class ContactTest {
                     () -> sync(member.id()),
                     servesInMinority,
                     () -> nowMs,
-                    ms -> task -> timers.computeIfAbsent(nowMs + ms, _ -> new ArrayList<>()).add(task));
+                    ms -> task -> timers.computeIfAbsent(nowMs + ms, _ -> new ArrayList<>())
+                            .add(task));
             nodes.add(new Node(peers, copy, gossip, contact));
         }
         pass(2000);

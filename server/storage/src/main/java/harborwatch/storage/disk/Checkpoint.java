@@ -35,9 +35,9 @@ public record Checkpoint(
     /** A file's bytes, in parts, so that the state is not copied. */
     List<ByteBuffer> encode() {
         var out = new ByteWriter().putByte(VERSION).putLong(end.term()).putLong(end.index());
-        out.putVarint(members == null ? 0 : members.voters().size());
+        out.putVarint(members == null ? 0 : members.voters().encode().size());
         if (members != null) {
-            members.voters().forEach(out::putVarint);
+            members.voters().encode().forEach(out::putVarint);
             out.putLong(members.term()).putLong(members.index());
         }
         out.putVarint(forks.size());

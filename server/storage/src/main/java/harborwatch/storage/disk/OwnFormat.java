@@ -58,9 +58,9 @@ final class OwnFormat implements EntryFormat {
         return switch (entry) {
             case Entry.Data data -> data.payload().duplicate();
             case Entry.Members members -> {
-                ByteBuffer voters =
-                        ByteBuffer.allocate(Integer.BYTES * members.voters().size());
-                members.voters().forEach(voters::putInt);
+                ByteBuffer voters = ByteBuffer.allocate(
+                        Integer.BYTES * members.voters().encode().size());
+                members.voters().encode().forEach(voters::putInt);
                 yield voters.flip();
             }
         };

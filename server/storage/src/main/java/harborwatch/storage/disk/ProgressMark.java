@@ -48,7 +48,7 @@ public final class ProgressMark {
                     Stream.generate(in::getVarintAsInt).limit(in.getCount()).toList();
             DurableFiles.unseal(
                     Arrays.copyOf(bytes, bytes.length - in.remaining() + Integer.BYTES), "the progress mark");
-            return new Mark(found, voters.stream().sorted().toList());
+            return new Mark(found, voters);
         } catch (DamageException | FormatException e) {
             // A new or unreadable mark proves nothing, which is safe.
             return null;
@@ -67,8 +67,8 @@ public final class ProgressMark {
                 .putLong(promised.term())
                 .putLong(promised.end().term())
                 .putLong(promised.end().index())
-                .putVarint(next.voters().size());
-        next.voters().forEach(out::putVarint);
+                .putVarint(next.voters().encode().size());
+        next.voters().encode().forEach(out::putVarint);
         byte[] seal = DurableFiles.seal(out.view());
         memory.put(0, out.putBytes(seal, seal.length).toBytes());
         mark = next;

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Gives all of a node's {@link RunningLog}s their messages and their time. It has one thread, for deadlines, so that
@@ -31,18 +31,18 @@ public final class Driver implements AutoCloseable {
     final Executor workers;
 
     private final DiskRoom room;
-    private final BooleanSupplier canServe;
+    private final Consumer<LocalNode> describe;
     private final Map<Integer, RunningLog> logs = new ConcurrentHashMap<>();
     private final Thread clock = Thread.ofPlatform().name("log-clock").daemon().unstarted(this::keepTime);
     private volatile long wakeAtMs = Raft.NEVER;
     private volatile boolean running = true;
 
     /** The {@code workers} read the disk for logs that are behind. */
-    public Driver(LogLinks links, Executor workers, DiskRoom room, BooleanSupplier canServe) {
+    public Driver(LogLinks links, Executor workers, DiskRoom room, Consumer<LocalNode> describe) {
         this.links = links;
         this.workers = workers;
         this.room = room;
-        this.canServe = canServe;
+        this.describe = describe;
         node = new LocalNode(links.self(), Driver::nowMs);
         links.listen(APPENDS, this::receive);
         links.listen(SIGNALS, this::receive);
@@ -55,7 +55,7 @@ public final class Driver implements AutoCloseable {
     }
 
     void add(int group, RunningLog log) {
-        node.setCanServe(canServe.getAsBoolean());
+        describe.accept(node);
         logs.put(group, log);
     }
 
@@ -105,7 +105,7 @@ public final class Driver implements AutoCloseable {
     private void keepTime() {
         while (running) {
             wakeAtMs = Raft.NEVER;
-            node.setCanServe(canServe.getAsBoolean());
+            describe.accept(node);
             long nowMs = nowMs();
             long nextMs = (Math.floorDiv(nowMs, LONGEST_SLEEP_MS) + 1) * LONGEST_SLEEP_MS;
             try (var _ = links.burst()) {

@@ -7,6 +7,7 @@ import harborwatch.raft.Lineage;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Message;
 import harborwatch.raft.Room;
+import harborwatch.raft.Voters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,13 +75,14 @@ public final class MessageCodec {
                         .number(m.run())
                         .end(m.end())
                         .kind(m.trust())
-                        .nodes(m.voters())
+                        .voters(m.voters())
                         .flag(m.settledLeader())
                         .numbers(m.lineage().eras())
                         .number(m.lineage().settled())
                         .number(m.founding().run())
                         .numbers(m.founding().met())
-                        .numbers(m.founding().admitted());
+                        .numbers(m.founding().admitted())
+                        .flag(m.intact());
         };
         return out.finish();
     }
@@ -131,7 +133,8 @@ public final class MessageCodec {
             return number(end.term()).number(end.index());
         }
 
-        Out nodes(List<Integer> nodes) {
+        Out voters(Voters voters) {
+            List<Integer> nodes = voters.encode();
             bytes.putVarint(nodes.size());
             nodes.forEach(bytes::putVarint);
             return this;
@@ -148,7 +151,7 @@ public final class MessageCodec {
             for (Entry entry : entries) {
                 number(entry.term()).flag(entry instanceof Entry.Data);
                 switch (entry) {
-                    case Entry.Members members -> nodes(members.voters());
+                    case Entry.Members members -> voters(members.voters());
                     case Entry.Data data -> {
                         parts.add(bytes.putLong(data.tag())
                                 .putInt(data.payload().remaining())
@@ -196,13 +199,14 @@ public final class MessageCodec {
             long run = number();
             LogEnd end = end();
             Message.Trust trust = Message.Trust.values()[bytes.getByte()];
-            List<Integer> voters = nodes();
+            Voters voters = Voters.decode(nodes());
             boolean settledLeader = flag();
             // 0.12.0 neither sends nor reads the rest.
             boolean hasMore = bytes.remaining() > 0;
             Lineage lineage = hasMore ? new Lineage(numbers(), number()) : Lineage.NONE;
             var founding = hasMore ? new Message.Founding(number(), numbers(), numbers()) : Message.Founding.UNTOLD;
-            return new Message.Report(term, run, end, trust, voters, settledLeader, lineage, founding);
+            boolean intact = bytes.remaining() > 0 && flag();
+            return new Message.Report(term, run, end, trust, voters, settledLeader, lineage, founding, intact);
         }
 
         Message append(long leadersTerm) {

@@ -10,6 +10,9 @@ public interface ReplicatedLog {
     /** A log skips to a new era of so many terms wherever it may have lost entries. */
     long TERMS_IN_AN_ERA = 100_000;
 
+    /** An era begins so far in after an unsafe recovery that has kept all. */
+    long FIRST_TERM_IF_WHOLE = 1_000;
+
     /** A restart of all replicas skips a multiple of so many eras, and an unsafe recovery does not. */
     long UNSAFE_RECOVERIES_COUNTED = 4;
 
@@ -21,6 +24,12 @@ public interface ReplicatedLog {
     /** Whether an operator vouched for the log between two of its terms. */
     static boolean hasUnsafeRecoveryBetween(long earlier, long later) {
         return (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % UNSAFE_RECOVERIES_COUNTED != 0;
+    }
+
+    /** The same, but for a single one in which most replicas had intact disks. If those were current, as was vouched, it lost nothing. */
+    static boolean hasLossyRecoveryBetween(long earlier, long later) {
+        long recoveries = (later / TERMS_IN_AN_ERA - earlier / TERMS_IN_AN_ERA) % UNSAFE_RECOVERIES_COUNTED;
+        return recoveries != 0 && (recoveries != 1 || later % TERMS_IN_AN_ERA < FIRST_TERM_IF_WHOLE);
     }
 
     /**

@@ -49,12 +49,12 @@ final class Recovery {
         this.context = context;
         this.stepper = stepper;
         boolean isBlank = state.position.sequence() == 0;
-        boolean followsUnsafeRecovery = ReplicatedLog.hasUnsafeRecoveryBetween(state.epoch, epoch);
+        boolean followsLoss = ReplicatedLog.hasLossyRecoveryBetween(state.epoch, epoch);
         // No record is appended until the wait is over, so every worker until then sees this.
         followsNewEra = !isBlank && ReplicatedLog.hasNewEraBetween(state.epoch, epoch);
         skip = followsNewEra ? Resumption.SHORTEST_OUTAGE_MS : 0;
         doubt = state.doubt;
-        if (isBlank ? context.directory().shardCount() > 1 : followsUnsafeRecovery) {
+        if (isBlank ? context.directory().shardCount() > 1 : followsLoss) {
             Doubt earlier = doubt == null ? new Doubt(state.position.sequence(), state.logTime, false, null) : doubt;
             doubt = new Doubt(earlier.sequence(), earlier.logTime(), earlier.isProven(), null);
             skip = Resumption.SHORTEST_OUTAGE_MS;

@@ -43,6 +43,9 @@ public enum FaultCase {
     CLOCK_AHEAD((stage, node) -> Faults.wrongClock(stage, node, "+1h")),
     CLOCK_BEHIND((stage, node) -> Faults.wrongClock(stage, node, "-1h")),
     TWO_OF_FIVE(Faults::killTwo),
+    CONTROLLER_LOST((stage, _) -> Quorums.loseController(stage)),
+    SITE_LOST_AMID_CHANGE((stage, _) -> Quorums.loseSiteAmidChange(stage)),
+    VOUCH_AFTER_POWER_CUT((stage, _) -> Quorums.vouchAfterPowerCut(stage)),
     AMID_MOVES((stage, _) -> Faults.killAmidMoves(stage)),
     AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
     AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),
@@ -77,8 +80,13 @@ public enum FaultCase {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    int nodes() {
-        return this == TWO_OF_FIVE ? 5 : 3;
+    Layout layout() {
+        return switch (this) {
+            case TWO_OF_FIVE -> Layout.of(5);
+            case CONTROLLER_LOST -> Quorums.SEVEN;
+            case SITE_LOST_AMID_CHANGE -> Quorums.THREE_SITES;
+            default -> Layout.of(3);
+        };
     }
 
     Set<Gear> gear() {

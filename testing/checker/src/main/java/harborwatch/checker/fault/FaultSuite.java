@@ -58,7 +58,7 @@ public final class FaultSuite {
     /** The nodes' logs and the run's timeline stay in {@code folder}. Their data is deleted. */
     public Outcome run(FaultCase faultCase, Path folder) throws IOException, InterruptedException {
         out.accept("== " + faultCase + ", in " + folder);
-        try (var rig = new Rig(folder, faultCase.nodes(), plan.basePort(), installer)) {
+        try (var rig = new Rig(folder, faultCase.layout(), plan.basePort(), installer)) {
             rig.install(faultCase.gear());
             for (int node : rig.nodes()) {
                 rig.start(node, List.of());

@@ -8,7 +8,7 @@ import java.util.List;
 /** All that the fault suite knows of the server: how a cluster's folder is made, and how a node is run. */
 public interface Installer {
     /** Writes the files that {@code harbor-watch init} writes, and returns the nodes' addresses. */
-    List<URI> install(Path folder, List<String> hosts, int basePort) throws IOException;
+    List<URI> install(Path folder, List<String> hosts, Layout layout, int basePort) throws IOException;
 
     /** Where a node keeps what only a reboot clears. */
     Path volatileFolder(Path nodeFile) throws IOException;

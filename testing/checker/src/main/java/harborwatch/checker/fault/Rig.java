@@ -29,6 +29,7 @@ final class Rig implements AutoCloseable {
     private static final int PORTS = 1_000;
 
     private final Path folder;
+    private final Layout layout;
     private final int size;
     private final int basePort;
     private final Installer installer;
@@ -55,9 +56,10 @@ final class Rig implements AutoCloseable {
         EARLIER_RELEASE
     }
 
-    Rig(Path folder, int size, int basePort, Installer installer) throws IOException {
+    Rig(Path folder, Layout layout, int basePort, Installer installer) throws IOException {
         this.folder = folder;
-        this.size = size;
+        this.layout = layout;
+        size = layout.nodes();
         this.basePort = basePort;
         this.installer = installer;
         Runtime.getRuntime().addShutdownHook(onExit);
@@ -77,7 +79,7 @@ final class Rig implements AutoCloseable {
                 disks.put(node, new LoopDisk(data(node).path()));
             }
         }
-        List<URI> urls = installer.install(folder, hosts, basePort);
+        List<URI> urls = installer.install(folder, hosts, layout, basePort);
         String token = Files.readString(folder.resolve("admin.token")).strip();
         access = new Access(urls, token, HarborClient.trusting(folder.resolve("ca.pem")));
         nodes().forEach(node -> lines.add(new Line(access(), node - 1)));

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harborwatch.raft.DivergedException;
 import harborwatch.raft.Raft;
 import harborwatch.raft.Status;
-import harborwatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -339,18 +339,36 @@ class CalmLogTest {
         assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
     }
 
-    @Test
-    @KnownBug("site-loss-between-two-promotions")
-    void aGrowingLogOutlastsThatLossBetweenItsPromotions() {
-        RaftSimulation log = RaftSimulation.calm(1, 3);
-        log.operator.moveTo(List.of(1, 2, 3, 4, 5));
-        Server leader = Objects.requireNonNull(log.leader());
-        log.runUntil(() -> Objects.requireNonNull(leader.status()).voters().size() == 4, 5000);
+    /** Nodes 1, 4 and 7 are one site, 2 and 5 another, and 3 and 6 the third. Each is lost at each moment of the change. */
+    @ParameterizedTest
+    @CsvSource({"3, 1 2 3 4 5", "3, 2 3 4", "3, 1 3 5", "3, 4 5 6", "5, 1 2 3", "5, 2 3 4 5 7", "5, 1 2 3 5 6"})
+    void aChangeOfMembersOutlastsTheLossOfAnySiteAtAnyStep(int founders, String to) {
+        List<Integer> goal = Stream.of(to.split(" ")).map(Integer::valueOf).toList();
+        for (int site = 0; site < 3; site++) {
+            boolean wasDone = false;
+            for (int afterMs = 0; !wasDone; afterMs += 2) {
+                RaftSimulation log = RaftSimulation.calm(1, founders);
+                Server leader = Objects.requireNonNull(log.leader());
+                log.operator.moveTo(goal);
+                log.scheduler.every(50, log.operator::steer);
+                assertThat(log.runUntil(() -> log.invariants.possibleVoters().size() > 1, 5000))
+                        .isTrue();
+                log.scheduler.runFor(afterMs);
+                wasDone = log.invariants.possibleVoters().stream().allMatch(goal::equals);
 
-        log.server(Objects.requireNonNull(leader.status()).voters().getLast()).kill();
-        leader.kill();
+                for (Server server : log.servers) {
+                    if (server.node % 3 == site) {
+                        server.kill();
+                    }
+                }
+                log.scheduler.runFor(3000);
 
-        assertThat(log.runUntil(() -> log.leader() != null, 3000)).isTrue();
+                assertThat(log.leader())
+                        .as("site %d, %d ms after %s began", site, afterMs, leader)
+                        .isNotNull();
+                write(log, 1);
+            }
+        }
     }
 
     @ParameterizedTest

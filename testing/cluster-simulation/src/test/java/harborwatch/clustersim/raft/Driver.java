@@ -294,8 +294,9 @@ public final class Driver implements Effects {
                             ? disk.checkpointEnd()
                             : disk.get(before).end(),
                     entry);
-            if (entry instanceof Entry.Members members && !members.voters().equals(storedVoters)) {
-                storedVoters = members.voters();
+            if (entry instanceof Entry.Members members
+                    && !members.voters().encode().equals(storedVoters)) {
+                storedVoters = members.voters().encode();
                 process.onMoment(Moment.STORED_NEW_MEMBERS);
             }
         }

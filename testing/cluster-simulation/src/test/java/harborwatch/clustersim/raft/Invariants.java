@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,19 +161,27 @@ public final class Invariants {
             return;
         }
         List<Entry.Members> memberships = disk.memberships();
-        List<Integer> voters =
-                memberships.isEmpty() ? List.of() : memberships.getLast().voters();
-        long votes = voters.stream()
-                .map(disks::get)
-                .filter(voter -> voter != null && voter.isSound() && !disk.end().isBefore(voter.end()))
-                .count();
+        List<List<Integer>> voters = memberships.isEmpty() ? List.of() : setsOf(memberships.getLast());
+        Predicate<Integer> wouldVote = voter -> {
+            Disk its = disks.get(voter);
+            return its != null && its.isSound() && !disk.end().isBefore(its.end());
+        };
         require(
-                !voters.contains(node) || votes <= voters.size() / 2,
+                voters.stream().noneMatch(set -> set.contains(node))
+                        || voters.stream()
+                                .anyMatch(set -> set.stream().filter(wouldVote).count() <= set.size() / 2),
                 Rule.LEADER_COMPLETENESS,
                 "node %d could be elected by %s without %s",
                 node,
                 voters,
                 entry);
+    }
+
+    /** Each of which must have a majority. */
+    private static List<List<Integer>> setsOf(Entry.Members members) {
+        return Stream.of(members.voters().incoming(), members.voters().outgoing())
+                .filter(set -> !set.isEmpty())
+                .toList();
     }
 
     void onApplied(int node, Entry entry) {
@@ -192,7 +201,7 @@ public final class Invariants {
                 : logged.values().stream()
                         .map(Logged::entry)
                         .filter(entry -> !entry.end().isBefore(settled.end()))
-                        .flatMap(entry -> entry instanceof Entry.Members members ? Stream.of(members.voters()) : null)
+                        .flatMap(entry -> entry instanceof Entry.Members members ? setsOf(members).stream() : null)
                         .toList();
     }
 }

@@ -9,10 +9,27 @@ enum PlantedBug {
     /** As Ratis does when a new leader drops a joint membership. */
     SWAPS_A_MEMBER_IN_ONE_STEP(
             "MemberChange",
-            "Stream.concat(log.voters().stream(),",
-            "Stream.concat(log.voters().stream().filter(node -> node == raft.self || goal.contains(node)),",
+            "new Voters(List.copyOf(goal), voters)",
+            "new Voters(List.copyOf(goal), goal.contains(raft.self) ? List.of() : voters)",
             Rule.LEADER_COMPLETENESS,
-            3),
+            1),
+    FORGETS_THE_OUTGOING_VOTERS(
+            "Voters",
+            "isJoint() ? leadIn(outgoing, counts) : Integer.MAX_VALUE",
+            "Integer.MAX_VALUE",
+            Rule.LEADER_COMPLETENESS,
+            1),
+    COUNTS_JOINT_VOTERS_AS_ONE_SET(
+            "Voters", "return lead(counts) > 0;", "return leadIn(all(), counts) > 0;", Rule.LEADER_COMPLETENESS, 1),
+    A_NEW_LEADER_DROPS_JOINT_VOTERS(
+            "Leader",
+            "firstIndex, log.voters())",
+            "firstIndex, log.voters().incoming().contains(raft.self) ? Voters.of(log.voters().incoming()) : log.voters())",
+            Rule.LEADER_COMPLETENESS,
+            1),
+    COMMITS_BY_STORING_WHILE_JOINT("Leader", " && !log.voters().isJoint()", "", Rule.LEADER_COMPLETENESS, 1),
+    LEAVES_THE_VOTERS_JOINT(
+            "MemberChange", "now.isJoint() ? Voters.of(now.incoming())", "now.isJoint() ? now", Rule.RECOVERS, 1),
     /** As Ratis does. */
     A_NEWCOMER_GIVES_NO_VOTE(
             "Raft",
@@ -40,8 +57,8 @@ enum PlantedBug {
     /** The thesis's erratum. */
     CHANGES_MEMBERS_BEFORE_ITS_FIRST_COMMIT(
             "MemberChange",
-            "goal.isEmpty() || !log.areMembersCommitted()",
-            "goal.isEmpty()",
+            "!isUnderWay() || !log.areMembersCommitted()",
+            "!isUnderWay()",
             Rule.LEADER_COMPLETENESS,
             6),
     VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 23),

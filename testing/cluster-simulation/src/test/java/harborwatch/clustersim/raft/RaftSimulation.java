@@ -51,6 +51,9 @@ public final class RaftSimulation {
     final Faults faults;
     BiConsumer<Server, Entry.Data> onServed = (_, _) -> {};
 
+    /** If not, members change as they do beside 0.13.0. */
+    boolean allowsJointVoters = true;
+
     /** Null if the log has one history, so that no replica may find that it differs. */
     @Nullable
     Consumer<Server> onDiverged;
@@ -82,7 +85,13 @@ public final class RaftSimulation {
     /** Throws {@link AssertionError} at the first broken {@link Rule}. */
     public static Tally run(long seed) {
         int[] sizes = new int[][] {{3, 3}, {3, 5}, {5, 5}, {1, 4}}[Math.floorMod(seed, 4)];
-        return new RaftSimulation(seed, sizes[0], sizes[1], false).runRounds();
+        var simulation = new RaftSimulation(seed, sizes[0], sizes[1], false);
+        if (seed % 3 == 0) {
+            // The upgrade is finalized at some time in the run, or never. Each node learns of it as it next starts.
+            simulation.allowsJointVoters = false;
+            simulation.scheduler.after(seed % 100 * 1000, () -> simulation.allowsJointVoters = true);
+        }
+        return simulation.runRounds();
     }
 
     /** A log that node 1 has founded on quick links and disks, with no load and no faults. */

@@ -115,8 +115,8 @@ public final class RewindSimulation {
             List<Integer> goal = log.operator.chooseMembers();
             await(() -> goal.stream()
                     .map(node -> diskOf(log.server(node)).memberships())
-                    .allMatch(stored ->
-                            !stored.isEmpty() && stored.getLast().voters().equals(goal)));
+                    .allMatch(stored -> !stored.isEmpty()
+                            && stored.getLast().voters().encode().equals(goal)));
             log.operator.placeOn(goal);
             settle();
         }

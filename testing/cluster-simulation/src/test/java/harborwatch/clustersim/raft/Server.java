@@ -50,6 +50,7 @@ final class Server implements Driver.Surroundings {
     void start() {
         if (driver == null && disk != null) {
             localNode = new LocalNode(node, this::clockMs);
+            localNode.setAllowsJointVoters(simulation.allowsJointVoters);
             driver = new Driver(
                     0,
                     node,

@@ -61,7 +61,8 @@ final class TokenSimulation {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         int count = new int[] {7, 7, 7, 8, 9, 12, 5, 3}[Math.floorMod(seed, 8)];
         ids = IntStream.rangeClosed(1, count).boxed().toList();
-        List<Member> members = ids.stream().map(id -> new Member(id, "", "", "")).toList();
+        List<Member> members =
+                ids.stream().map(id -> new Member(id, "", "", "")).toList();
         Topology topology = Placer.found(members, 9, new Placer.Policy(2, 5, 60_000));
         replicas = topology.placement(Topology.CONTROLLER).replicas();
         decided.add(ClusterState.initial(topology));
@@ -121,7 +122,8 @@ final class TokenSimulation {
             if (2 * voters.size() > replicas.size()) {
                 if (revokes) {
                     var edit = new Change.TableEdit("tokens", Map.of("hash", "!" + decided.size()), Set.of());
-                    decided.add(decided.getLast().after(new Entry(decided.getLast().version(), edit)));
+                    decided.add(
+                            decided.getLast().after(new Entry(decided.getLast().version(), edit)));
                 }
                 voters.forEach(voter -> node(voter).copy.install(decided.getLast()));
                 return asker.copy.fetch(leader, decided.getLast().version());
@@ -190,7 +192,8 @@ final class TokenSimulation {
     }
 
     private void split(List<Integer> side, int lastsMs) {
-        side.forEach(id -> ids.stream().filter(other -> !side.contains(other)).forEach(other -> cut(id, other, lastsMs)));
+        side.forEach(
+                id -> ids.stream().filter(other -> !side.contains(other)).forEach(other -> cut(id, other, lastsMs)));
     }
 
     private void cut(int one, int other, int lastsMs) {

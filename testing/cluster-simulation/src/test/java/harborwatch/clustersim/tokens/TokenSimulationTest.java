@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dseed=N -Dseeds=1} replays one seed. A larger count searches further. */
 class TokenSimulationTest {
@@ -31,10 +32,12 @@ class TokenSimulationTest {
                 "topology.members().size() / 2)",
                 "topology.members().size() / 2 - 1)",
                 REVOCATION_IS_FINAL),
-        NEED_NOT_CATCH_UP(
-                "MajorityLease", " && answer.version <= copy.get().version()", "", REVOCATION_IS_FINAL),
+        NEED_NOT_CATCH_UP("MajorityLease", " && answer.version <= copy.get().version()", "", REVOCATION_IS_FINAL),
         HOLDS_THE_LEASE_TOO_LONG(
-                "MajorityLease", "endsAtMs = sinceMs + LASTS_MS", "endsAtMs = sinceMs + 3 * LASTS_MS", REVOCATION_IS_FINAL),
+                "MajorityLease",
+                "endsAtMs = sinceMs + LASTS_MS",
+                "endsAtMs = sinceMs + 3 * LASTS_MS",
+                REVOCATION_IS_FINAL),
         CONFIRMS_WHAT_MOST_NODES_LACK("Contact", "requireHalf(silent);", "", REVOCATION_IS_FINAL),
         SEEKS_THE_LEASE_LATE("Contact", "SEEK_LEASE_AFTER_MS = 600", "SEEK_LEASE_AFTER_MS = 1500", MOST_NODES_SUFFICE);
 
@@ -70,6 +73,13 @@ class TokenSimulationTest {
         assertThat(broken).isEmpty();
         assertThat(SEEDS < 50 || (tally.confirmed() > SEEDS && tally.unconfirmed() > 0))
                 .isTrue();
+    }
+
+    /** In each, a node was kept in touch by heartbeats that had been held up, or waited for a fetch that was lost. */
+    @ParameterizedTest
+    @ValueSource(longs = {1339, 1586, 1657, 1715, 3565})
+    void aRevocationOutwaitsOldHeartbeats(long seed) {
+        assertThat(TokenSimulation.run(seed).confirmed()).isPositive();
     }
 
     @ParameterizedTest
