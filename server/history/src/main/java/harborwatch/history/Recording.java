@@ -112,7 +112,7 @@ final class Recording {
             runSteps();
             out.putBytes(state.view());
             // What a storm needed is given back.
-            spareState.set(state.size() > state.room(0).length / 8 ? state : null);
+            spareState.set(state.isMostlyUnused() ? null : state);
         };
     }
 

@@ -208,6 +208,11 @@ public final class ByteWriter {
         return size;
     }
 
+    /** For one that is used again and again: whether it would pay to begin a new one. */
+    public boolean isMostlyUnused() {
+        return bytes.length > 4L * size + 4_096;
+    }
+
     public void clear() {
         size = 0;
     }

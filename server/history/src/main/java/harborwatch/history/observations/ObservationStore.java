@@ -344,6 +344,8 @@ public final class ObservationStore {
         if (!open.span().isEmpty()) {
             append(open);
             ByteWriter[] free = earlierLanes;
+            // Else a busy track that went from lane to lane would leave each of them large.
+            Arrays.setAll(free, lane -> free[lane].isMostlyUnused() ? new ByteWriter() : free[lane]);
             earlierLanes = openLanes;
             openLanes = free;
         }

@@ -33,7 +33,7 @@ public final class StateBuffer {
         try {
             buffer.clear();
             user.use(buffer);
-            smallUses = buffer.size() < buffer.room(0).length / 4 ? (smallUses + 1) % MOST_SMALL_USES : 1;
+            smallUses = buffer.isMostlyUnused() ? (smallUses + 1) % MOST_SMALL_USES : 1;
             buffer = smallUses == 0 ? new ByteWriter() : buffer;
         } finally {
             turn.unlock();

@@ -63,7 +63,7 @@ public final class SummaryPieces {
     /** Puts the summaries of one kind together again. */
     static final class Incoming {
         private final Summary.Kind kind;
-        private final ByteWriter begun = new ByteWriter();
+        private ByteWriter begun = new ByteWriter();
         private long begunThrough;
 
         Incoming(Summary.Kind kind) {
@@ -86,6 +86,7 @@ public final class SummaryPieces {
             int length = in.getVarintAsInt();
             int offset = in.getVarintAsInt();
             if (offset == 0) {
+                begun = begun.isMostlyUnused() ? new ByteWriter() : begun;
                 begun.clear();
                 begunThrough = through;
             }
