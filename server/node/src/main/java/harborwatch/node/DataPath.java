@@ -1,6 +1,5 @@
 package harborwatch.node;
 
-import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.control.registry.Registry;
 import harborwatch.history.Archiver;
 import harborwatch.history.Backups;
@@ -136,7 +135,7 @@ record DataPath(
     }
 
     long readersLagMs() {
-        return picture.latenessMs() + PictureEndpoints.readersLagMs(picture);
+        return picture.latenessMs() + picture.readersLagMs();
     }
 
     private static Executor thread(String name) {

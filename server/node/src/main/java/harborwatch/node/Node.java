@@ -2,7 +2,6 @@ package harborwatch.node;
 
 import com.google.common.collect.Sets;
 import harborwatch.api.monitoring.PromiseWatch;
-import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
@@ -354,7 +353,7 @@ public final class Node implements Closeable {
             boolean standingBy = stopping || !warmUp.isDone();
             String blank = provenance.waiting();
             gossip.describe(blank.isEmpty() ? hosting.condition(standingBy) : Condition.STARTING.waitingFor(blank));
-            gossip.noteReadersLag(PictureEndpoints.readersLagMs(data.picture()));
+            gossip.noteReadersLag(data.picture().readersLagMs());
             gossip.beat();
         }
         contact.review();

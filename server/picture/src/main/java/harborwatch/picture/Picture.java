@@ -1,5 +1,7 @@
 package harborwatch.picture;
 
+import com.google.common.primitives.Longs;
+import harborwatch.picture.port.Delivery;
 import harborwatch.model.Bbox;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
@@ -36,6 +38,7 @@ public final class Picture implements CommitListener {
     private final Feeds viewFeeds;
     private final UpdateStreams updates;
     private final Views views;
+    private volatile Delivery delivery = Delivery.IMMEDIATE;
 
     /**
      * Each executor must queue its tasks and run them one at a time. With a thread for each, no number of officers
@@ -78,14 +81,22 @@ public final class Picture implements CommitListener {
         return updateFeeds.latenessMs();
     }
 
-    /** As {@link #publishingLagMs}, for the views. */
-    public long viewsLagMs() {
-        return viewFeeds.loop().lagMs();
+    /** Its lag then counts as the readers'. */
+    public void deliverThrough(Delivery delivery) {
+        this.delivery = delivery;
     }
 
-    /** How far behind the worst update stream is, of those that have ever kept up. The cause may be its reader. */
-    public long stragglersMs() {
-        return updates.stragglersMs();
+    /** As {@link #publishingLagMs}, for the views and for the {@link Delivery}. */
+    public long deliveryLagMs() {
+        return Math.max(viewFeeds.loop().lagMs(), delivery.lagMs());
+    }
+
+    /**
+     * How far this node is behind with its live readers. A stream that waits for its delivery is given no more, so that queue stays
+     * short while the stream falls behind. If the delivery has had time to spare, the reader itself is slow.
+     */
+    public long readersLagMs() {
+        return Longs.max(publishingLagMs(), deliveryLagMs(), Math.min(delivery.busyForMs(), updates.stragglersMs()));
     }
 
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */

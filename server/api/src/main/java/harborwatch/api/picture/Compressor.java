@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import harborwatch.picture.port.Delivery;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.model.AwakeTime;
@@ -20,7 +21,7 @@ import java.util.zip.DeflaterOutputStream;
  * Deflates pieces into blocks that refer to nothing before them, so that every subscriber of a commit can be sent the
  * same bytes. Vert.x's own compression would cost each of them up to a core, on a loop that also takes observations.
  */
-final class Compressor {
+final class Compressor implements Delivery {
     /** A smaller piece compresses badly alone, so it joins its neighbours. */
     private static final int LEAST_SHARED_BYTES = 4 << 10;
 
@@ -51,13 +52,15 @@ final class Compressor {
             .expireAfterWrite(Duration.ofSeconds(3))
             .build();
 
-    static long lagMs() {
+    @Override
+    public long lagMs() {
         return THREADS.getQueue().peek() instanceof Waiting oldest
                 ? AwakeTime.ofProcess().nowMs() - oldest.sinceMs
                 : 0;
     }
 
-    static long busyForMs() {
+    @Override
+    public long busyForMs() {
         return SPELL.lastedMs();
     }
 

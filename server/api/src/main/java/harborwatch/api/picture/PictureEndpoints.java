@@ -1,6 +1,5 @@
 package harborwatch.api.picture;
 
-import com.google.common.primitives.Longs;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Outlet;
@@ -37,23 +36,7 @@ public final class PictureEndpoints implements Endpoints {
 
     public PictureEndpoints(Picture picture) {
         this.picture = picture;
-    }
-
-    /** For how long the oldest piece of any reply has been waiting to be compressed. */
-    public static long compressionLagMs() {
-        return Compressor.lagMs();
-    }
-
-    /**
-     * How far this node is behind with its live readers. A stream that waits for compression is given no more, so that queue stays
-     * short while the stream falls behind. If compression has had time to spare, the reader itself is slow.
-     */
-    public static long readersLagMs(Picture picture) {
-        return Longs.max(
-                picture.publishingLagMs(),
-                picture.viewsLagMs(),
-                Compressor.lagMs(),
-                Math.min(Compressor.busyForMs(), picture.stragglersMs()));
+        picture.deliverThrough(compressor);
     }
 
     /** For an endless reply in JSON Lines. */

@@ -3,7 +3,6 @@ package harborwatch.node.hosting;
 import com.google.common.util.concurrent.MoreExecutors;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.api.monitoring.PromiseWatch;
-import harborwatch.api.picture.PictureEndpoints;
 import harborwatch.control.Controller;
 import harborwatch.control.Request;
 import harborwatch.control.plan.GroupReport;
@@ -124,7 +123,7 @@ public final class NodeMachines implements Hosting.Machines {
                 (territory, ids) -> new Tracker(territory, ids, parts.heap().forWorker(shard)),
                 parts.evidence(),
                 parts.picture()::publishingLagMs,
-                () -> Math.max(parts.picture().viewsLagMs(), PictureEndpoints.compressionLagMs()),
+                parts.picture()::deliveryLagMs,
                 background);
         return new ShardReplica(
                 new ShardConfig(shard, founding, parts.tickMs()),
