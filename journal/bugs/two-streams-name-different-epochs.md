@@ -1,11 +1,11 @@
 # Two update streams can name different epochs for one version of a track
 
-- State: unavoidable
+- State: fixed
 - Kind: reads
 - Found by: a review of the promises
-- Test: `LostShardStreamTest.onlyTheTracksThatCameFromThemWaitAndNothingIsLostOrRepeated`
+- Test: `LostShardStreamTest.onlyTheTracksThatCameFromThemWaitAndNothingIsLostOrRepeated`, `UpdateFormatsTest.rowsThatWereHeldBackNameTheEpochThatCommittedThem`
 
-A row that was [held for a dead shard](c2-dead-shard-holds-back-streams.md) is given under the newest epoch that its shard has had in that stream.
+A row that was [held for a dead shard](c2-dead-shard-holds-back-streams.md) is given under the newest epoch that its shard has had in that stream. So nothing said which worker had committed it.
 
-Its earlier versions are with the dead shard, so it must wait. If its own shard gets a new worker meanwhile, the stream has four choices. It can hold back all that worker's updates, which stops a sound part of the picture; leave out rows, which loses their reports;
-give the row's own epoch after a newer one, which is how a deposed worker's update looks; or name the newer epoch, whose worker took the row over. Only the last keeps the five promises.
+One field had two jobs: it named the commit's worker, and it was the fence, which never goes down in a stream. Released clients rely on the fence, and may drop a row with a lower epoch as a deposed worker's.
+So `epoch` stays the fence, and such a row now also has `committed_epoch`. Every stream agrees on that, or on `epoch` where it is absent. Version 1 of the binary stream has no room for it.

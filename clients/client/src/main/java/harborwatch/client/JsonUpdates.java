@@ -51,10 +51,12 @@ final class JsonUpdates {
     }
 
     private static Updates groupFor(Line line, List<Updates> groups) {
+        long committedEpoch = line.committedEpoch == 0 ? line.epoch : line.committedEpoch;
         if (groups.isEmpty()
                 || groups.getLast().shard() != line.shard
-                || groups.getLast().epoch() != line.epoch) {
-            groups.add(new Updates(line.shard, line.epoch, new TrackRows(), new Lineage()));
+                || groups.getLast().epoch() != line.epoch
+                || groups.getLast().committedEpoch() != committedEpoch) {
+            groups.add(new Updates(line.shard, line.epoch, new TrackRows(), new Lineage(), committedEpoch));
         }
         return groups.getLast();
     }
@@ -91,6 +93,7 @@ final class JsonUpdates {
                 case "parted" -> line.isParted = in.getBooleanValue();
                 case "shard" -> line.shard = in.getIntValue();
                 case "epoch" -> line.epoch = in.getLongValue();
+                case "committed_epoch" -> line.committedEpoch = in.getLongValue();
                 case "applied" -> readApplied();
                 default -> in.skipChildren();
             }
@@ -131,6 +134,7 @@ final class JsonUpdates {
         String formerly;
 
         long epoch;
+        long committedEpoch;
         int shard;
         int flags;
         char condition;

@@ -155,7 +155,7 @@ class UpdateReaderTest {
         rows.setIdentity(0, -1, "uas:ü");
         var lineage = new Lineage();
         lineage.add(0, "radar \"7\"", version);
-        var updates = new UpdateFrame.Updates(4, 9, rows, lineage);
+        var updates = new UpdateFrame.Updates(4, 9, rows, lineage, 9 - version % 2);
         return format == Format.BINARY
                 ? updates.toBytes(UpdateFrame.COMPACT)
                 : text(new UpdateBatch(List.of(updates), "", 0)).getBytes(UTF_8);
@@ -170,7 +170,7 @@ class UpdateReaderTest {
     private static String text(UpdateBatch batch) {
         var out = new JsonBytes();
         for (UpdateFrame.Updates each : batch.updates()) {
-            UpdateJson.writeLines(out, each.tracks(), each.lineage(), each.shard(), each.epoch(), Names.NONE);
+            UpdateJson.writeLines(out, each.tracks(), each.lineage(), each.shard(), each.epoch(), each.committedEpoch(), Names.NONE);
         }
         return new String(out.take(), UTF_8);
     }

@@ -51,6 +51,10 @@ public final class Sources {
         while (end > 0 && (word(rows, end - 1) & BITS) == 0) {
             end--;
         }
+        write(out, rows, end);
+    }
+
+    static void write(ByteWriter out, TrackRows rows, int end) {
         for (int row = 0; row < end; row++) {
             long word = word(rows, row);
             long heard = word >>> HEARD_SHIFT;

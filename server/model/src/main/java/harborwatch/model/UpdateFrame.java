@@ -18,9 +18,18 @@ public sealed interface UpdateFrame {
     /** The same, and after the lineage each row's {@link Sources}. */
     int WITH_SOURCES = 3;
 
-    /** The updates of one commit. The lineage is empty unless it was asked for. */
-    record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) implements UpdateFrame {
+    /**
+     * The updates of one commit. The lineage is empty unless it was asked for.
+     *
+     * @param epoch never goes down for a shard in a stream
+     * @param committedEpoch that of the commit. It is lower for rows that were held back while their shard got a new worker.
+     */
+    record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage, long committedEpoch) implements UpdateFrame {
         private static final int TAG = 1;
+
+        public Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) {
+            this(shard, epoch, tracks, lineage, epoch);
+        }
 
         /** The same as {@link #toBytes}, for rows and a lineage as a record has them. */
         public static byte[] toBytes(int version, int shard, long epoch, PackedRows rows, ByteBuffer lineage) {
@@ -39,6 +48,15 @@ public sealed interface UpdateFrame {
                     .putBytes(sources));
         }
 
+        private byte[] compact(int version) {
+            ByteWriter out = begin(version, TAG, 32 * tracks.size()).putVarint(shard).putVarint(epoch);
+            lineage.write(out.putBytes(PackedRows.of(tracks).published()));
+            if (version == WITH_SOURCES) {
+                Sources.write(out, tracks, tracks.size());
+            }
+            return end(committedEpoch == epoch ? out : out.putVarint(committedEpoch));
+        }
+
         private static byte[] withFixedRows(int shard, long epoch, TrackRows tracks, ByteBuffer lineage) {
             ByteWriter out = begin(FIXED_ROWS, TAG, 96 * tracks.size() + lineage.remaining());
             FixedRows.write(out.putVarint(shard).putVarint(epoch), tracks);
@@ -54,10 +72,10 @@ public sealed interface UpdateFrame {
     /** The frame with its length. */
     default byte[] toBytes(int version) {
         return switch (this) {
-            case Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) ->
+            case Updates updates ->
                 version >= COMPACT
-                        ? Updates.toBytes(version, shard, epoch, PackedRows.of(tracks), lineage.encode())
-                        : Updates.withFixedRows(shard, epoch, tracks, lineage.encode());
+                        ? updates.compact(version)
+                        : Updates.withFixedRows(updates.shard, updates.epoch, updates.tracks, updates.lineage.encode());
             case Cursor(String text, long logTime) -> {
                 ByteWriter out = begin(version, Cursor.TAG, text.length()).putString(text);
                 yield end(version >= COMPACT ? out.putVarint(logTime) : out);
@@ -82,15 +100,14 @@ public sealed interface UpdateFrame {
         int tag = in.getByte();
         return switch (tag) {
             case Updates.TAG -> {
-                var updates = new Updates(
-                        in.getVarintAsInt(),
-                        in.getVarint(),
-                        isCompact ? PackedRows.readPublished(in) : FixedRows.read(in),
-                        Lineage.read(in));
+                int shard = in.getVarintAsInt();
+                long epoch = in.getVarint();
+                TrackRows tracks = isCompact ? PackedRows.readPublished(in) : FixedRows.read(in);
+                Lineage lineage = Lineage.read(in);
                 if (version == WITH_SOURCES) {
-                    Sources.read(in, updates.tracks());
+                    Sources.read(in, tracks);
                 }
-                yield updates;
+                yield new Updates(shard, epoch, tracks, lineage, in.remaining() > 0 ? in.getVarint() : epoch);
             }
             case Cursor.TAG -> new Cursor(in.getString(), isCompact ? in.getVarint() : 0);
             default -> throw new FormatException("an update frame has the unknown type " + tag);

@@ -49,6 +49,7 @@ public final class UpdateJson {
     private static final Words CORRECTED = Words.of(",\"identity_corrected\":true");
     private static final Words SHARD = key("shard");
     private static final Words EPOCH = key("epoch");
+    private static final Words COMMITTED_EPOCH = key("committed_epoch");
     private static final Words APPLIED = Words.of(",\"applied\":{");
     private static final int DEGREE_DECIMALS = 7;
     private static final int TENTHS_IN_A_CIRCLE = 3600;
@@ -59,10 +60,19 @@ public final class UpdateJson {
     /** Writes a line for each row, with {@code applied} if there is a lineage. */
     public static void writeLines(
             JsonBytes out, TrackRows rows, @Nullable Lineage lineage, int shard, long epoch, Names names) {
+        writeLines(out, rows, lineage, shard, epoch, epoch, names);
+    }
+
+    /** The same for rows that a stream gives under a later epoch than their commit's. */
+    public static void writeLines(
+            JsonBytes out, TrackRows rows, @Nullable Lineage lineage, int shard, long epoch, long committedEpoch, Names names) {
         EntriesByRow applied = lineage == null ? null : new EntriesByRow(lineage, rows.size());
         for (int row = 0; row < rows.size(); row++) {
             long identity = rows.identity(row);
             openObject(out, rows, row, shard, epoch, identity == Identity.NONE ? null : names.find(identity));
+            if (committedEpoch != epoch) {
+                out.put(COMMITTED_EPOCH).putNumber(committedEpoch);
+            }
             if (applied != null) {
                 applied.write(out, row);
             }

@@ -130,6 +130,21 @@ class UpdateFormatsTest {
     }
 
     @Test
+    void rowsThatWereHeldBackNameTheEpochThatCommittedThem() throws IOException {
+        var rows = new TrackRows();
+        rows.setHead(rows.add(7), 1, Status.LIVE, Kind.VESSEL, 0);
+        var out = new JsonBytes();
+        UpdateJson.writeLines(out, rows, null, 5, 9, 8, Names.NONE);
+
+        assertThat(out.take()).asString(UTF_8).endsWith("\"epoch\":9,\"committed_epoch\":8}\n");
+        for (int version : new int[] {UpdateFrame.COMPACT, UpdateFrame.WITH_SOURCES}) {
+            byte[] bytes = new UpdateFrame.Updates(5, 9, rows, new Lineage(), 8).toBytes(version);
+            var read = (UpdateFrame.Updates) UpdateFrame.read(new ByteArrayInputStream(bytes));
+            assertThat(new long[] {read.epoch(), read.committedEpoch(), Sources.seenMs(read.tracks(), 0)}).containsExactly(9, 8, Sources.NEVER);
+        }
+    }
+
+    @Test
     void whenATrackWasHeardAndSeenReachesRecordsAndBothStreams() {
         long timeMs = 1_800_000_000_750L;
         long[][] agesMs = {{0, 0}, {9_400, 700}, {-40_000, 3_000}, {129_000_000, 14_000_000}};

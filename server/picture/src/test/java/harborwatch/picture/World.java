@@ -78,6 +78,9 @@ final class World {
     final TrackTable newest = new TrackTable();
 
     final Map<Long, Integer> owners = new HashMap<>();
+    /** By track and version, the epoch that committed it. */
+    final Map<List<Long>, Long> epochs = new HashMap<>();
+
     int centreLon = 230_000_000;
     int tracksPerShard = 12;
     /** How far a track may move at once. */
@@ -242,6 +245,7 @@ final class World {
         changes.setHead(row, changes.version(row) + 1, status, changes.kind(row), flags);
         newest.put(changes, row);
         owners.put(changes.id(row), number);
+        epochs.put(List.of(changes.id(row), changes.version(row)), shards.get(number).epoch);
         if (status.isFinal()) {
             shards.get(number).tracks.remove(changes.id(row));
         } else {

@@ -237,6 +237,10 @@ components:
         destination: {type: string}
         shard: {type: integer}
         epoch: {type: integer, format: int64}
+        committed_epoch:
+          type: integer
+          format: int64
+          description: Present if a stream held the update back while its shard got a new worker. `epoch` is then the newer one.
         applied:
           type: object
           additionalProperties: {type: array, items: {type: integer, format: int64}}

@@ -34,7 +34,7 @@ record Batch(Commit commit, @Nullable Updates instead) {
                 lineage.add(places[reports.trackRow(entry)], reports.sensor(entry), reports.seq(entry));
             }
         }
-        return new Batch(commit, new Updates(commit.shard(), epoch, rows, lineage));
+        return new Batch(commit, new Updates(commit.shard(), epoch, rows, lineage, commit.epoch()));
     }
 
     boolean isEmpty() {

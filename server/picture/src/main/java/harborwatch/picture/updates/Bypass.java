@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Each row is given once, by the one or by the other, and a track's rows are given in order.
- *   <li>A row that was held bears the newest epoch that its shard has had in the stream, so no epoch goes down.
+ *   <li>A row that was held bears the newest epoch that its shard has had in the stream, so no epoch goes down. It names its own too.
  * </ul>
  */
 final class Bypass {
