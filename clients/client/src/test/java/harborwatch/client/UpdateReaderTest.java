@@ -170,7 +170,8 @@ class UpdateReaderTest {
     private static String text(UpdateBatch batch) {
         var out = new JsonBytes();
         for (UpdateFrame.Updates each : batch.updates()) {
-            UpdateJson.writeLines(out, each.tracks(), each.lineage(), each.shard(), each.epoch(), each.committedEpoch(), Names.NONE);
+            UpdateJson.writeLines(
+                    out, each.tracks(), each.lineage(), each.shard(), each.epoch(), each.committedEpoch(), Names.NONE);
         }
         return new String(out.take(), UTF_8);
     }

@@ -82,6 +82,11 @@ public final class PackedRows {
         details.write(out.putInt(published.remaining()).putBytes(published));
     }
 
+    /** The same, without the tracker's states and notes. */
+    public void writeForReaders(ByteWriter out) {
+        details.writeWithoutTrackerStates(out.putInt(published.remaining()).putBytes(published));
+    }
+
     public int size() {
         return size;
     }

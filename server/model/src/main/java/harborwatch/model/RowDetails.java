@@ -37,6 +37,12 @@ final class RowDetails {
         out.putInt(encoded.remaining()).putBytes(encoded);
     }
 
+    void writeWithoutTrackerStates(ByteWriter out) {
+        int begun = out.beginSection();
+        out.putSection(COLUMNS, sections.bytes(COLUMNS)).putSection(SOURCES, sources());
+        out.endSection(begun);
+    }
+
     void readColumns(TrackRows rows) {
         for (ByteReader in = sections.reader(COLUMNS); in.remaining() > 0; ) {
             int at = in.getVarintAsInt() * TrackRows.WORDS;

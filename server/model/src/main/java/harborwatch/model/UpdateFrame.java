@@ -24,7 +24,8 @@ public sealed interface UpdateFrame {
      * @param epoch never goes down for a shard in a stream
      * @param committedEpoch that of the commit. It is lower for rows that were held back while their shard got a new worker.
      */
-    record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage, long committedEpoch) implements UpdateFrame {
+    record Updates(int shard, long epoch, TrackRows tracks, Lineage lineage, long committedEpoch)
+            implements UpdateFrame {
         private static final int TAG = 1;
 
         public Updates(int shard, long epoch, TrackRows tracks, Lineage lineage) {
@@ -49,7 +50,8 @@ public sealed interface UpdateFrame {
         }
 
         private byte[] compact(int version) {
-            ByteWriter out = begin(version, TAG, 32 * tracks.size()).putVarint(shard).putVarint(epoch);
+            ByteWriter out =
+                    begin(version, TAG, 32 * tracks.size()).putVarint(shard).putVarint(epoch);
             lineage.write(out.putBytes(PackedRows.of(tracks).published()));
             if (version == WITH_SOURCES) {
                 Sources.write(out, tracks, tracks.size());

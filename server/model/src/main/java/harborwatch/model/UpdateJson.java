@@ -65,7 +65,13 @@ public final class UpdateJson {
 
     /** The same for rows that a stream gives under a later epoch than their commit's. */
     public static void writeLines(
-            JsonBytes out, TrackRows rows, @Nullable Lineage lineage, int shard, long epoch, long committedEpoch, Names names) {
+            JsonBytes out,
+            TrackRows rows,
+            @Nullable Lineage lineage,
+            int shard,
+            long epoch,
+            long committedEpoch,
+            Names names) {
         EntriesByRow applied = lineage == null ? null : new EntriesByRow(lineage, rows.size());
         for (int row = 0; row < rows.size(); row++) {
             long identity = rows.identity(row);

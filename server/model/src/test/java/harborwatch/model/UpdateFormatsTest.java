@@ -140,7 +140,8 @@ class UpdateFormatsTest {
         for (int version : new int[] {UpdateFrame.COMPACT, UpdateFrame.WITH_SOURCES}) {
             byte[] bytes = new UpdateFrame.Updates(5, 9, rows, new Lineage(), 8).toBytes(version);
             var read = (UpdateFrame.Updates) UpdateFrame.read(new ByteArrayInputStream(bytes));
-            assertThat(new long[] {read.epoch(), read.committedEpoch(), Sources.seenMs(read.tracks(), 0)}).containsExactly(9, 8, Sources.NEVER);
+            assertThat(new long[] {read.epoch(), read.committedEpoch(), Sources.seenMs(read.tracks(), 0)})
+                    .containsExactly(9, 8, Sources.NEVER);
         }
     }
 

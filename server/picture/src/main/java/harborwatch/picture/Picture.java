@@ -1,12 +1,12 @@
 package harborwatch.picture;
 
 import com.google.common.primitives.Longs;
-import harborwatch.picture.port.Delivery;
 import harborwatch.model.Bbox;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.follow.NewsUnderWay;
 import harborwatch.picture.follow.Relay;
+import harborwatch.picture.port.Delivery;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.PictureException;
 import harborwatch.picture.port.Subscriber;
@@ -81,6 +81,11 @@ public final class Picture implements CommitListener {
         return updateFeeds.latenessMs();
     }
 
+    /** How far behind the worst update stream is, of those that have ever kept up. The cause may be its reader. */
+    public long stragglersMs() {
+        return updates.stragglersMs();
+    }
+
     /** Its lag then counts as the readers'. */
     public void deliverThrough(Delivery delivery) {
         this.delivery = delivery;
@@ -96,7 +101,7 @@ public final class Picture implements CommitListener {
      * short while the stream falls behind. If the delivery has had time to spare, the reader itself is slow.
      */
     public long readersLagMs() {
-        return Longs.max(publishingLagMs(), deliveryLagMs(), Math.min(delivery.busyForMs(), updates.stragglersMs()));
+        return Longs.max(publishingLagMs(), deliveryLagMs(), Math.min(delivery.busyForMs(), stragglersMs()));
     }
 
     /** Lets time pass. Commits are sent on as they come, without waiting for this. */

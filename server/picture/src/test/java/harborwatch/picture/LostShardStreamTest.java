@@ -208,7 +208,8 @@ class LostShardStreamTest {
         for (int row = 0; row < rows.size(); row++) {
             assertThat(rows.version(row)).isGreaterThan(versions.getOrDefault(rows.id(row), 0L));
             versions.put(rows.id(row), rows.version(row));
-            assertThat(updates.committedEpoch()).isEqualTo(cluster.world.epochs.get(List.of(rows.id(row), rows.version(row))));
+            assertThat(updates.committedEpoch())
+                    .isEqualTo(cluster.world.epochs.get(List.of(rows.id(row), rows.version(row))));
         }
         for (int entry = 0; entry < updates.lineage().size(); entry++) {
             int report = (int) updates.lineage().seq(entry);

@@ -1,9 +1,9 @@
 package harborwatch.api.picture;
 
-import harborwatch.picture.port.Delivery;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import harborwatch.model.AwakeTime;
+import harborwatch.picture.port.Delivery;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

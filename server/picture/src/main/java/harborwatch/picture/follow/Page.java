@@ -21,13 +21,13 @@ record Page(boolean isCut, long follows, List<Entry> entries) {
     private static final int VERSION = 1;
     private static final int MAX_HEADER_BYTES = 32;
 
-    /** Of commits that have no gaps. With none, it follows {@code otherwise}. */
+    /** Of what readers need from commits that have no gaps. With none, it follows {@code otherwise}. */
     static Page of(List<Commit> commits, long otherwise) {
         return new Page(
                 false,
                 commits.isEmpty() ? otherwise : commits.getFirst().previous(),
                 commits.stream()
-                        .map(commit -> new Entry(commit.position().index(), commit.epoch(), commit.entry()))
+                        .map(commit -> new Entry(commit.position().index(), commit.epoch(), commit.entryForReaders()))
                         .toList());
     }
 

@@ -84,11 +84,13 @@ final class UpdateEncoder {
     private byte[] encode(UpdateFrame.Updates updates, UpdateQuery query) {
         if (query.binary()) {
             Lineage lineage = query.lineage() ? updates.lineage() : new Lineage();
-            return new UpdateFrame.Updates(updates.shard(), updates.epoch(), updates.tracks(), lineage, updates.committedEpoch())
+            return new UpdateFrame.Updates(
+                            updates.shard(), updates.epoch(), updates.tracks(), lineage, updates.committedEpoch())
                     .toBytes(query.version());
         }
         Lineage lineage = query.lineage() ? updates.lineage() : null;
-        UpdateJson.writeLines(json, updates.tracks(), lineage, updates.shard(), updates.epoch(), updates.committedEpoch(), names);
+        UpdateJson.writeLines(
+                json, updates.tracks(), lineage, updates.shard(), updates.epoch(), updates.committedEpoch(), names);
         return json.take();
     }
 

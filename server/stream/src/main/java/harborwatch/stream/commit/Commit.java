@@ -153,9 +153,7 @@ public record Commit(
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
         public ByteBuffer toEntry(ByteWriter scratch) {
             scratch.clear();
-            scratch.putByte(VERSION).putVarint(epoch).putVarint(previous + 1);
-            scratch.putVarint(sequence - previous - 1).putLong(logTime);
-            scratch.putSection(DEPENDENCIES, dependencies::write);
+            writeHead(scratch, epoch, previous, sequence, logTime, dependencies);
             scratch.putSection(ROWS, body -> PackedRows.write(body, tracks));
             scratch.putSection(RELEASED, body -> body.putLongs(released, released.length));
             scratch.putSection(LINEAGE, lineage::write).putSection(OBSERVATIONS, observations);
@@ -224,6 +222,28 @@ public record Commit(
     /** Unpacks the rows, and keeps them with the commit. What reads every commit uses {@link PackedRows#unpackInto}. */
     public TrackRows tracks() {
         return rows.unpacked();
+    }
+
+    /** An entry with only what streams and views read. It passes the same fence, and must never reach a log. */
+    public ByteBuffer entryForReaders() {
+        if (origin != VERSION) {
+            return entry;
+        }
+        var out = new ByteWriter(1_024 + 32 * rows.size());
+        writeHead(out, epoch, previous, position.sequence(), logTime, dependencies);
+        out.putSection(ROWS, rows::writeForReaders);
+        out.putSection(RELEASED, body -> body.putLongs(released, released.length));
+        out.putSection(LINEAGE, encodedLineage);
+        return out.putSection(
+                        LEDGER, body -> Ledger.copyForReaders(new ByteReader(encodedLedger), released.length > 0, body))
+                .view();
+    }
+
+    private static void writeHead(
+            ByteWriter out, long epoch, long previous, long sequence, long logTime, ShardCounters dependencies) {
+        out.putByte(VERSION).putVarint(epoch).putVarint(previous + 1);
+        out.putVarint(sequence - previous - 1).putLong(logTime);
+        out.putSection(DEPENDENCIES, dependencies::write);
     }
 
     /** A copy of only the parts that one of the tables reads. It lasts while those bytes of {@code block} do. */

@@ -163,6 +163,16 @@ public record Ledger(
                 sections.has(OWNERSHIP_CHECKED));
     }
 
+    /** Copies what tells where tracks and cells are. */
+    static void copyForReaders(ByteReader in, boolean withTransfers, ByteWriter out) {
+        Sections sections = Sections.read("a record's ledger", in, ARRIVALS);
+        out.putSection(COUNTS, sections.bytes(COUNTS));
+        if (withTransfers) {
+            out.putSection(TRANSFERS, sections.bytes(TRANSFERS));
+        }
+        out.putSection(OWNERSHIP, sections.bytes(OWNERSHIP)).putSection(ARRIVALS, sections.bytes(ARRIVALS));
+    }
+
     static List<Arrival> readArrivals(ByteReader in) {
         return arrivalsIn(Sections.read("a record's ledger", in, ARRIVALS));
     }
