@@ -69,7 +69,7 @@ final class UpdateFollower implements Runnable, AutoCloseable {
     private void readBinary(InputStream stream) throws IOException {
         while (!closed) {
             switch (UpdateFrame.read(stream)) {
-                case UpdateFrame.Updates(int shard, long _, TrackRows tracks, Lineage lineage) -> {
+                case UpdateFrame.Updates(int shard, long _, TrackRows tracks, Lineage lineage, long _) -> {
                     for (int entry = 0; entry < lineage.size(); entry++) {
                         int row = lineage.trackRow(entry);
                         batch.add(
