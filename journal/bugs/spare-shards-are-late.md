@@ -1,11 +1,11 @@
-# With spare shards, or at the national load, a new cluster delays accepted reports by over 3 s in its first seconds
+# At the national load, a new cluster delays accepted reports by over 3 s in its first seconds
 
 - State: open
 - Kind: overload
 - Found by: a review of the records
 - Test: `PassingQueueTest.itsWaitsLeaveTimeForASlowWayToTheScreens`
 
-See [spare shards](../spare-shards.md). They are off by default.
+It was first seen with [spare shards](../spare-shards.md), which have since been deleted.
 
 The worst seconds were those in which cells moved. A report that queued at a cell's old owner was taken at any age by the new one, unless the old one was thinning. A trace of `faults whole-brief` showed such rows waiting 3.4 s.
 Giving all of them 2.6 s failed, since the simulation then refused reports after mere pauses. The router now does so only if the old owner answered other requests throughout the wait.

@@ -73,13 +73,13 @@ final class CellMover {
             Set<Integer> led = now.reports().keySet();
             balancer.setNewcomers(Set.copyOf(Maps.filterValues(
                             now.reports(),
-                            report -> report.group() >= Placer.shardsOfFounders(cells, policy)
+                            report -> report.group() >= cells.foundingShards()
                                     && now.upForMs().getOrDefault(report.leader(), 0L) < NEW_FOR_MS)
                     .keySet()));
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();
-            pack(topology, policy, current, now);
+            pack(topology, policy, now);
             balancer.setSpares(spares(topology), nowMs);
             balancer.plan(
                             nowMs,
@@ -97,17 +97,14 @@ final class CellMover {
         return topology.balancing() ? packing.spares(topology.shardCount()) : Set.of();
     }
 
-    private void pack(Topology topology, Placer.Policy policy, List<ShardReport> reports, Health now) {
+    private void pack(Topology topology, Placer.Policy policy, Health now) {
         // A node that has yet to get its shards opens its own, and not the others'.
         int nodes = Math.min(
                 topology.nodesThatAre(Standing.ACTIVE).size(),
                 Math.ceilDiv(topology.shardCount(), policy.shardsPerNode()));
         Map<Integer, GroupReport> led = Maps.filterKeys(now.reports(), group -> group != Topology.CONTROLLER);
         packing.review(
-                reports,
-                cells,
-                Map.copyOf(Maps.transformValues(led, GroupReport::leader)),
-                new Packing.Bounds(nodes * policy.openPerNode(), nodes * policy.shardsPerNode()));
+                cells, Map.copyOf(Maps.transformValues(led, GroupReport::leader)), nodes * policy.shardsPerNode());
     }
 
     /** One that was overtaken may claim cells that its shard has since given away. */

@@ -34,7 +34,7 @@ final class Founding {
         return Placer.found(
                 config.nodes().subList(0, config.founders()),
                 cellLevel,
-                config.tuning().policy(shards).plusSpares(config.tuning().sparesPerNode()));
+                config.tuning().policy(shards));
     }
 
     /** The smallest that any founder would propose, so that a reader who comes early only sees shards added. */
@@ -49,8 +49,11 @@ final class Founding {
 
     /** A node that joins brings as many shards as a founder did, whatever its cores. */
     static Placer.Policy policy(NodeConfig config, ClusterState state) {
-        return config.tuning()
-                .policy(Math.max(1, state.topology().cells().foundingShards() / config.founders()))
-                .plusSpares(state.foundingSpares() / config.founders());
+        Placer.Policy usual =
+                config.tuning().policy(Math.max(1, state.topology().cells().foundingShards() / config.founders()));
+        return new Placer.Policy(
+                usual.shardsPerNode() + state.foundingSpares() / config.founders(),
+                usual.mostCopies(),
+                usual.rebuildAfterMs());
     }
 }

@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.control.registry.Tables;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Topology;
@@ -59,16 +60,15 @@ final class FoundingTest {
     }
 
     @Test
-    void eachFounderLeadsItsShareOfTheSparesAndSoDoesANodeThatJoins() throws IOException {
-        Topology founded = Founding.proposal(founder(separate(3), Map.of("spare_shards_per_node", 2)), 4);
+    void theSpareShardsOfAnEarlierReleaseAreOrdinaryOnesAndNoMoreAreFounded() throws IOException {
+        NodeConfig config = founder(separate(3), Map.of("spare_shards_per_node", 2));
+        Topology founded = Founding.proposal(config, 4);
+        var earlier = new ClusterState(1, founded, Map.of(Tables.LAYOUT, Map.of("spares", "6")));
 
-        assertThat(founded.cells().owners()).containsExactly(0, 1, 2, 3, 4, 5);
-        assertThat(IntStream.range(0, 12)
-                        .map(shard -> founded.placement(shard).replicas().getFirst()))
-                .containsExactly(1, 1, 2, 2, 3, 3, 1, 1, 2, 2, 3, 3);
-        assertThat(Founding.policy(founder(separate(3), Map.of()), Upgrade.founded(founded))
-                        .sparesPerNode())
+        assertThat(founded.shardCount()).isEqualTo(6);
+        assertThat(Founding.policy(config, Upgrade.founded(founded)).shardsPerNode())
                 .isEqualTo(2);
+        assertThat(Founding.policy(config, earlier).shardsPerNode()).isEqualTo(4);
     }
 
     @Test

@@ -1,8 +1,6 @@
 package harborwatch.control.balance;
 
 import harborwatch.model.CellMap;
-import harborwatch.stream.shard.ShardReport;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,50 +11,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Decides which shards are <i>open</i>, and so may have cells. The others are <i>spare</i>. A record costs about the same whatever
- * it holds, so no more are open than the load needs. They open within seconds, and close slowly. See journal/spare-shards.md.
+ * Decides which shards are <i>open</i>, and so may have cells. A shard is never deleted, so a cluster that has shrunk has more than its
+ * nodes need. A record costs about the same whatever it holds, so the others are emptied, and are <i>spare</i> until a node joins.
  */
 public final class Packing {
-    private static final double OPENS_ABOVE = 0.5;
-    private static final double AIMS_AT = 0.3;
-    private static final double CLOSES_BELOW = 0.25;
-    /** A cold worker takes many times this for a report, which more workers would not cure. */
-    private static final double WARM_SECONDS_A_REPORT = 6e-6;
-
-    private static final int ROUNDS_TO_OPEN = 3;
-    /** By then, reports that are dear are so by their nature. */
-    private static final int ROUNDS_TO_WARM_UP = 30;
-
-    private static final int ROUNDS_TO_CLOSE = 60;
-
-    /** How many shards may be open. Those that cells are hashed over always are. */
-    public record Bounds(int fewest, int most) {}
-
     private final Set<Integer> open = new TreeSet<>();
     private final Set<Integer> closing = new HashSet<>();
-    private int loadedRounds;
-    private int busyRounds;
-    private int calmRounds;
-    private int mostNeededInCalm;
 
     /**
      * To be called once for each round of reports.
      *
      * @param leaders the node of each shard that has a worker
+     * @param wanted how many are to be open. Those that cells are hashed over always are.
      */
-    public void review(Collection<ShardReport> reports, CellMap cells, Map<Integer, Integer> leaders, Bounds bounds) {
+    public void review(CellMap cells, Map<Integer, Integer> leaders, int wanted) {
         Set<Integer> owners = cells.owners().boxed().collect(Collectors.toSet());
         closing.retainAll(owners);
         owners.stream().filter(shard -> !closing.contains(shard)).forEach(open::add);
-        int nodes = Math.max(1, Set.copyOf(leaders.values()).size());
-        int wanted = Math.clamp(wanted(reports, nodes), bounds.fewest, bounds.most);
-        while (open.size() < wanted && openOne(leaders)) {
-            loadedRounds = 0;
-            busyRounds = 0;
+        for (int missing = wanted - open.size(); missing > 0; missing--) {
+            openOne(leaders);
         }
         // A dead node's workers are about to turn up elsewhere.
-        while (open.size() > wanted && leaders.keySet().containsAll(open) && closeOne(leaders, cells)) {
-            calmRounds = 0;
+        for (int extra = open.size() - wanted; extra > 0 && leaders.keySet().containsAll(open); extra--) {
+            closeOne(leaders, cells);
         }
     }
 
@@ -68,44 +45,20 @@ public final class Packing {
                 .collect(Collectors.toSet());
     }
 
-    private int wanted(Collection<ShardReport> reports, int nodes) {
-        double busy = 0;
-        double rate = 0;
-        for (ShardReport report : reports) {
-            ShardReport.Load load = report.load();
-            busy += load == null ? 0 : load.busyFraction();
-            rate += load == null ? 0 : load.observationsPerSecond();
-        }
-        double work = Math.min(busy, rate * WARM_SECONDS_A_REPORT);
-        loadedRounds = work > OPENS_ABOVE * open.size() ? loadedRounds + 1 : 0;
-        busyRounds = busy > OPENS_ABOVE * open.size() ? busyRounds + 1 : 0;
-        int needed = shardsFor(busy / CLOSES_BELOW, nodes);
-        mostNeededInCalm = Math.max(calmRounds == 0 ? 0 : mostNeededInCalm, needed);
-        calmRounds = needed < open.size() ? calmRounds + 1 : 0;
-        if (busyRounds >= ROUNDS_TO_WARM_UP || loadedRounds >= ROUNDS_TO_OPEN) {
-            return shardsFor((busyRounds >= ROUNDS_TO_WARM_UP ? busy : work) / AIMS_AT, nodes);
-        }
-        return calmRounds >= ROUNDS_TO_CLOSE ? mostNeededInCalm : open.size();
-    }
-
-    private static int shardsFor(double workers, int nodes) {
-        return nodes * (int) Math.ceil(workers / nodes);
-    }
-
-    private boolean openOne(Map<Integer, Integer> leaders) {
+    private void openOne(Map<Integer, Integer> leaders) {
         Optional<Integer> choice = leaders.keySet().stream()
                 .filter(shard -> !open.contains(shard))
                 .min(Comparator.comparing((Integer shard) -> !closing.contains(shard))
                         .thenComparing(byOpenShardsOfItsNode(leaders)));
         choice.ifPresent(closing::remove);
-        return choice.map(open::add).isPresent();
+        choice.ifPresent(open::add);
     }
 
-    private boolean closeOne(Map<Integer, Integer> leaders, CellMap cells) {
+    private void closeOne(Map<Integer, Integer> leaders, CellMap cells) {
         Optional<Integer> choice =
                 open.stream().filter(shard -> shard >= cells.foundingShards()).max(byOpenShardsOfItsNode(leaders));
         choice.ifPresent(closing::add);
-        return choice.map(open::remove).isPresent();
+        choice.ifPresent(open::remove);
     }
 
     private Comparator<Integer> byOpenShardsOfItsNode(Map<Integer, Integer> leaders) {

@@ -23,29 +23,16 @@ public final class Placer {
     /**
      * What the operator has chosen.
      *
-     * @param sparesPerNode of those shards, how many have cells only while the load needs them
      * @param mostCopies of a shard, 3 or 5. The controller's log is small, and has as many as the cluster's size allows.
      * @param rebuildAfterMs how long a node may be down before its copies are made again elsewhere
      */
-    public record Policy(int shardsPerNode, int sparesPerNode, int mostCopies, long rebuildAfterMs) {
+    public record Policy(int shardsPerNode, int mostCopies, long rebuildAfterMs) {
         /**
          * Three copies save about a quarter of a large cluster's CPU. They are not the default, since two dead nodes
          * then stop some shard. Choose them where one node or one zone is all that must be survived. See
          * journal/placement.md.
          */
         public static final int DEFAULT_MOST_COPIES = 5;
-
-        public Policy(int shardsPerNode, int mostCopies, long rebuildAfterMs) {
-            this(shardsPerNode, 0, mostCopies, rebuildAfterMs);
-        }
-
-        public Policy plusSpares(int perNode) {
-            return new Policy(shardsPerNode + perNode, sparesPerNode + perNode, mostCopies, rebuildAfterMs);
-        }
-
-        public int openPerNode() {
-            return shardsPerNode - sparesPerNode;
-        }
     }
 
     private static final int MAX_INCOMING_COPIES = 2;
@@ -79,7 +66,7 @@ public final class Placer {
 
     /** The topology of a new cluster. The controller's place does not depend on the number of shards. */
     public static Topology found(List<Member> founders, int cellLevel, Policy policy) {
-        Topology topology = Topology.empty(new CellMap(cellLevel, policy.openPerNode() * founders.size()));
+        Topology topology = Topology.empty(new CellMap(cellLevel, policy.shardsPerNode() * founders.size()));
         var up = new HashMap<Integer, Long>();
         for (Member founder : founders) {
             topology = topology.with(founder);
@@ -140,23 +127,9 @@ public final class Placer {
         var firsts = new TreeMap<Integer, Integer>();
         int end = policy.shardsPerNode() * active.size();
         for (int group = Topology.CONTROLLER + topology.groups().size(); group < end; group++) {
-            firsts.put(group, active.get(placeOfFirstLeader(Math.max(group, 0), topology.cells(), policy)));
+            firsts.put(group, active.get(Math.max(group, 0) / policy.shardsPerNode()));
         }
         return firsts;
-    }
-
-    /** The founders' open shards have the lowest numbers, and their spares the next. */
-    private static int placeOfFirstLeader(int shard, CellMap cells, Policy policy) {
-        if (shard < cells.foundingShards()) {
-            return shard / policy.openPerNode();
-        }
-        return shard < shardsOfFounders(cells, policy)
-                ? (shard - cells.foundingShards()) / policy.sparesPerNode()
-                : shard / policy.shardsPerNode();
-    }
-
-    public static int shardsOfFounders(CellMap cells, Policy policy) {
-        return cells.foundingShards() * policy.shardsPerNode() / policy.openPerNode();
     }
 
     private void addGroups() {

@@ -16,7 +16,6 @@ import java.util.Map;
  */
 public record ClusterState(long version, Topology topology, Map<String, Map<String, String>> tables) {
     private static final int FORMAT_VERSION = 1;
-    private static final String SPARES = "spares";
 
     public static ClusterState initial(Topology topology) {
         return new ClusterState(0, topology, Map.of());
@@ -26,15 +25,9 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         return tables.getOrDefault(name, Map.of());
     }
 
-    /** How many spare shards the cluster was founded with. */
+    /** Up to 0.13.0 a cluster could be founded with spare shards. They count as ordinary ones. */
     public int foundingSpares() {
-        Map<String, String> layout = version == 0 ? layoutOf(topology) : table(Tables.LAYOUT);
-        return Integer.parseInt(layout.getOrDefault(SPARES, "0"));
-    }
-
-    static Map<String, String> layoutOf(Topology founding) {
-        int spares = Math.max(0, founding.shardCount() - founding.cells().foundingShards());
-        return Map.of(SPARES, Integer.toString(spares));
+        return Integer.parseInt(table(Tables.LAYOUT).getOrDefault("spares", "0"));
     }
 
     public long tableChars() {

@@ -30,13 +30,7 @@ public record Upgrade(ClusterState state) {
     /** A new cluster has no release to go back to, so it begins at the highest level. */
     public static ClusterState founded(Topology topology) {
         return new ClusterState(
-                1,
-                topology,
-                Map.of(
-                        Tables.LEVELS,
-                        Map.of(LEVEL, Integer.toString(Levels.OWN.highest())),
-                        Tables.LAYOUT,
-                        ClusterState.layoutOf(topology)));
+                1, topology, Map.of(Tables.LEVELS, Map.of(LEVEL, Integer.toString(Levels.OWN.highest()))));
     }
 
     public int level() {

@@ -21,7 +21,6 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +31,7 @@ class BalancerTest {
 
     private final Balancer balancer = new Balancer();
     private final Packing packing = new Packing();
-    private Packing.@Nullable Bounds bounds;
+    private int openShards;
     private CellMap cells = new CellMap(9, 6);
     private int shards = 6;
     private int coasts = 1;
@@ -186,43 +185,27 @@ class BalancerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 10})
-    void spareShardsOpenWithinSecondsAndCloseOnceTheLoadHasGone(int coastCount) {
+    void spareShardsAreFilledWithinSecondsOnceTheyAreWanted(int coastCount) {
         var random = haveSpares();
         coasts = coastCount;
         run(random, 40, 600_000, 0);
         assertThat(cells.owners()).hasSize(6);
 
+        openShards = 24;
         run(random, 10, 5_000_000, 0);
         assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(0.7 * WORKER_CAPACITY);
         assertThat(cells.owners().filter(shard -> shard % 3 == 0))
                 .hasSize((int) cells.owners().count() / 3);
-
-        run(random, 50, 600_000, 0);
-        assertThat(cells.owners()).as("in a lull").hasSizeGreaterThan(17);
-        run(random, 15, 600_000, 0);
-        assertThat(cells.owners()).hasSize(6);
-        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(1.5 * 600_000 / 6);
-    }
-
-    @Test
-    void aColdStartOpensNoSpareButLastingSlownessDoes() {
-        var random = haveSpares();
-        speeds = _ -> 0.05;
-
-        run(random, 25, 150_000, 0);
-        assertThat(cells.owners()).hasSize(6);
-        run(random, 10, 150_000, 0);
-        assertThat(cells.owners()).hasSizeGreaterThan(17);
     }
 
     @Test
     void theShardsOfNodesThatHaveLeftAreEmptied() {
         var random = haveSpares();
-        bounds = new Packing.Bounds(12, 12);
+        openShards = 12;
         run(random, 60, 600_000, 0);
         assertThat(cells.owners()).hasSize(12);
 
-        bounds = new Packing.Bounds(8, 8);
+        openShards = 8;
         run(random, 5, 600_000, 0);
 
         assertThat(cells.owners()).hasSize(8);
@@ -231,7 +214,7 @@ class BalancerTest {
     private SplittableRandom haveSpares() {
         gathers = false;
         shards = 24;
-        bounds = new Packing.Bounds(6, 24);
+        openShards = 6;
         return new SplittableRandom(1);
     }
 
@@ -267,9 +250,9 @@ class BalancerTest {
                 reports.add(report(shard, leaves, owners, rate / leaves.length));
             }
             nowMs += 1_000;
-            if (bounds != null) {
+            if (openShards > 0) {
                 packing.review(
-                        reports, cells, Maps.toMap(IntStream.range(0, shards).iterator(), shard -> shard % 3), bounds);
+                        cells, Maps.toMap(IntStream.range(0, shards).iterator(), shard -> shard % 3), openShards);
                 balancer.setSpares(packing.spares(shards), nowMs);
             }
             List<Move> moves = balancer.plan(nowMs, reports, cells, List.of(), gathers);

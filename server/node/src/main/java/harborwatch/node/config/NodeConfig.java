@@ -40,17 +40,10 @@ public record NodeConfig(
     /** The addresses to bind. */
     public record Listen(Address http, Address peers) {}
 
-    /**
-     * The operator's choices.
-     *
-     * @param sparesPerNode shards that have cells only while the load needs them. They let a cluster use twice the cores at a
-     *     peak. There are none by default, since filling them amid an overload delayed reports by over 3 s. Use them where the
-     *     load rises over minutes. See journal/spare-shards.md.
-     */
+    /** The operator's choices. */
     public record Tuning(
             int cellLevel,
             Optional<Integer> shardsPerNode,
-            int sparesPerNode,
             int mostCopies,
             int tickMs,
             Duration rebuildAfter,

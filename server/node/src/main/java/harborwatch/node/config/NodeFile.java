@@ -87,6 +87,7 @@ public final class NodeFile {
                 text -> state.toAbsolutePath().resolve(text).normalize();
         Function<String, Path> path =
                 text -> file.toAbsolutePath().resolveSibling(text).normalize();
+        // Files of releases up to 0.13.0 may have "spare_shards_per_node", which is no longer used.
         var top = new Section(
                 tree,
                 "",
@@ -160,7 +161,6 @@ public final class NodeFile {
         return new NodeConfig.Tuning(
                 top.optional("cell_level", whole(4, 16)).orElse(DEFAULT_CELL_LEVEL),
                 top.optional("shards_per_node", whole(1, 16)),
-                top.optional("spare_shards_per_node", whole(0, 14)).orElse(0),
                 top.optional("copies", matching("[35]", "3 or 5").andThen(Integer::valueOf))
                         .orElse(Placer.Policy.DEFAULT_MOST_COPIES),
                 top.optional("tick_ms", whole(1, 200)).orElse(usualTickMs()),
