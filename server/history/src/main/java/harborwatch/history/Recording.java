@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Recording {
     private static final Duration COMMIT_WAIT = Duration.ofMillis(300);
 
+    private static final int TURNS_A_SUMMARY = 3;
+
     /** Beyond this, as in a replay, the replica's thread waits. */
     private static final int MAX_RUNS_WAITING = 32;
 
@@ -84,7 +86,7 @@ final class Recording {
             runSteps();
         } else if (summaries != null && (endsTurn || endsMinute)) {
             steps.add(unrecorded::flush);
-            if (endsTurn && turns.completesSummary(Turns.MOST_ROWS_A_SUMMARY)) {
+            if (endsTurn && turns.completesSummary(TURNS_A_SUMMARY)) {
                 steps.add(() -> summaries.accept(open.takeSummary()));
             }
             runStepsSoon();

@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.commit.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
@@ -100,8 +101,11 @@ class ClusterSimulationTest {
     void keepsEveryPromiseWhenStandbysGoBySummaries() {
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 100))
                         .parallel()
-                        .map(seed -> new SimulatedCluster(seed, 3, 3, 800).run().commitsWithSummaries()))
-                .allMatch(commits -> commits > 2);
+                        .mapToObj(seed -> new SimulatedCluster(seed, 3, 3, 800).run())
+                        .map(record -> List.of(
+                                record.commitsWithSummaries(Summary.Kind.TRACKS),
+                                record.commitsWithSummaries(Summary.Kind.TRAILS))))
+                .allMatch(commits -> commits.getFirst() > 0 && commits.getLast() > 2);
     }
 
     @Test

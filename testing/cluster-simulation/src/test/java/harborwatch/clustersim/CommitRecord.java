@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.stream.commit.Summary;
 import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
@@ -212,10 +213,11 @@ final class CommitRecord {
         return ids;
     }
 
-    long commitsWithSummaries() {
+    long commitsWithSummaries(Summary.Kind kind) {
         return commits.stream()
                 .flatMap(List::stream)
-                .filter(commit -> commit.summaryPiece().hasRemaining())
+                .map(Commit::summaryPiece)
+                .filter(piece -> piece.hasRemaining() && piece.get(piece.position()) == kind.ordinal())
                 .count();
     }
 

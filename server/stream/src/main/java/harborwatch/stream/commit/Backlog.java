@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * bytes are set aside, in blocks that are used again and again.
  */
 public final class Backlog {
-    // Two or three times what a summary covers.
+    // About twice what a summary covers.
     private static final long MAX_SPAN_MS = 20_000;
     private static final int MAX_ROWS = 2 * Turns.MOST_ROWS_A_SUMMARY;
 
@@ -112,10 +112,6 @@ public final class Backlog {
             loans.decrementAndGet();
             return result;
         };
-    }
-
-    boolean isEmpty() {
-        return held.isEmpty();
     }
 
     /** Brings the table up to date. */

@@ -15,18 +15,24 @@ import org.jspecify.annotations.Nullable;
 /** The newest row of each of a shard's tracks. The order of the table differs between replicas. */
 public final class CommittedTracks implements Backlog.Table {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
-    private static final int NOT_COUNTED = -1;
 
-    // A takeover pays mostly for each track that the held commits name, and little for a track's further rows.
-    private static final int MANY_TRACKS = 200_000;
-    private static final int ROWS_A_SUMMARY_OF_MANY = 393_216;
+    private static final int TURNS_A_SUMMARY = 6;
+
+    /** With fewer, a summary would be nearly as long as its commits, and a takeover would wait for them to no purpose. */
+    private static final int LEAST_ROWS_A_TRACK = 4;
+
+    /** More are counted once a turn at most. */
+    private static final int QUICKLY_COUNTED = 4_096;
 
     private TrackTable table = new TrackTable();
     private final Backlog unapplied = new Backlog(Summary.Kind.TRACKS, this);
     private final Turns turns = new Turns(0);
     private final LongArrayList recentlyFinished = new LongArrayList();
     private final TrackRows unpacked = new TrackRows();
-    private int liveCount = NOT_COUNTED;
+    private int liveCount;
+    private boolean isCounted;
+    private boolean mayCountAgain = true;
+    private boolean goesBySummaries;
     private boolean isSummaryDue;
 
     /** Reads what {@link #capture} wrote. Only before the first commit. */
@@ -39,14 +45,18 @@ public final class CommittedTracks implements Backlog.Table {
 
     public void add(Commit commit) {
         unapplied.add(commit);
-        boolean endsTurn = turns.endsWith(commit);
-        if (endsTurn && turns.isLight()) {
-            unapplied.flush();
-        } else if (!turns.isLight()) {
-            unapplied.setAside();
+        isSummaryDue = false;
+        if (turns.endsWith(commit)) {
+            goesBySummaries = !turns.isLight()
+                    && TURNS_A_SUMMARY * turns.usualRows() > LEAST_ROWS_A_TRACK * table.rows().size();
+            isSummaryDue = turns.completesSummary(TURNS_A_SUMMARY) && goesBySummaries;
+            mayCountAgain = true;
         }
-        int mostRows = table.rows().size() > MANY_TRACKS ? ROWS_A_SUMMARY_OF_MANY : Turns.MOST_ROWS_A_SUMMARY;
-        isSummaryDue = endsTurn && turns.completesSummary(mostRows) && !unapplied.isEmpty();
+        if (goesBySummaries) {
+            unapplied.setAside();
+        } else {
+            unapplied.flush();
+        }
     }
 
     /** The table itself, not a copy. */
@@ -83,12 +93,11 @@ public final class CommittedTracks implements Backlog.Table {
         return isSummaryDue ? unapplied.lendAll(TrackChanges::summarise) : null;
     }
 
-    /** On a busy shard, as of up to seven seconds ago. */
+    /** On a busy shard, as of up to 15 seconds ago. */
     public int liveCount() {
-        if (turns.isLight()) {
-            unapplied.flush();
-        }
-        if (liveCount == NOT_COUNTED) {
+        if (!isCounted && (mayCountAgain || table.rows().size() <= QUICKLY_COUNTED)) {
+            isCounted = true;
+            mayCountAgain = false;
             liveCount = 0;
             for (int row = 0; row < table.rows().size(); row++) {
                 liveCount += table.rows().status(row) == Status.LIVE ? 1 : 0;
@@ -125,7 +134,7 @@ public final class CommittedTracks implements Backlog.Table {
     }
 
     private void apply(TrackChanges changes) {
-        liveCount = NOT_COUNTED;
+        isCounted = false;
         for (long id : changes.released()) {
             table.remove(id);
         }

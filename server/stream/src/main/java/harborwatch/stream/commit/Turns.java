@@ -6,12 +6,11 @@ package harborwatch.stream.commit;
  */
 public final class Turns {
     /** A summary costs by its tracks, so in a storm it pays to let one cover many rows. */
-    public static final int MOST_ROWS_A_SUMMARY = 1 << 20;
+    static final int MOST_ROWS_A_SUMMARY = 1 << 20;
 
     private static final long SPAN_MS = 2_000;
     private static final int MAX_ROWS = 131_072;
     private static final int LIGHT_ROWS = 1_024;
-    private static final int TURNS_A_SUMMARY = 3;
 
     /** Shards take turns too, or a node's replicas would all want a core at once. This spreads any number evenly. */
     private static final long NEXT_SHARD_MS = Math.round(0.618 * SPAN_MS);
@@ -52,9 +51,14 @@ public final class Turns {
         return recentRows + rows <= LIGHT_ROWS;
     }
 
-    /** To be asked as a turn ends. True if it completes a {@link Summary}, by its time or by so many rows. */
-    public boolean completesSummary(int mostRows) {
-        if (spans < TURNS_A_SUMMARY && unsummarisedRows < mostRows) {
+    /** As a turn ends: about how many rows one has lately had. */
+    int usualRows() {
+        return recentRows / 2;
+    }
+
+    /** To be asked as a turn ends. True if it completes a {@link Summary}, of so many turns or of a storm's rows. */
+    public boolean completesSummary(int turns) {
+        if (spans < turns && unsummarisedRows < MOST_ROWS_A_SUMMARY) {
             return false;
         }
         spans = 0;

@@ -120,7 +120,7 @@ public final class ShardState {
         return tracks.recentlyFinished();
     }
 
-    /** On a busy shard, as of up to seven seconds ago. */
+    /** On a busy shard, as of up to 15 seconds ago. */
     public int liveTracks() {
         return tracks.liveCount();
     }

@@ -1,5 +1,6 @@
 package harborwatch.stream.commit;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ByteReader;
@@ -84,9 +85,29 @@ final class TrackChangesTest {
                 assertThat(contentOf(restored.rows())).isEqualTo(expected);
             }
         }
-        // The first commit ends a turn that is too light for a summary.
-        assertThat(appliedByAStandby.size()).isLessThanOrEqualTo(1);
+        // The first turn shows that summaries are worth making.
+        assertThat(appliedByAStandby).allMatch(commit -> commit.logTime() < 2_000);
         assertThat(contentOf(standby.rows())).isEqualTo(expected);
+    }
+
+    @Test
+    void aTableOfTracksThatSeldomChangeHoldsNothingBackForATakeoverAndSendsNoSummary() {
+        var table = new CommittedTracks();
+        int tracks = 50_000;
+        for (int step = 0; step < 2_000; step++) {
+            var rows = new TrackRows();
+            for (int i = 0; i < (step == 0 ? tracks : 100); i++) {
+                rows.setHead(rows.add(1 + (100 * step + i) % tracks), step + 1, Status.LIVE, Kind.VESSEL, 0);
+            }
+            TrackRows unread = table.rows();
+            sequence++;
+            table.add(commitOf(rows, List.of(), NONE));
+            if (step > 400) {
+                assertThat(table.summaryIfDue()).isNull();
+                assertThat(unread.version(100 * step % tracks)).isEqualTo(step + 1);
+            }
+        }
+        assertThat(table.liveCount()).isEqualTo(tracks);
     }
 
     private static Map<Long, Kept> contentOf(TrackRows rows) {
@@ -132,6 +153,10 @@ final class TrackChangesTest {
                 released.add(ids[place]);
             }
         }
+        return commitOf(rows, released, summaryPiece);
+    }
+
+    private Commit commitOf(TrackRows rows, List<Long> released, ByteBuffer summaryPiece) {
         return new Commit(
                 0,
                 sequence - 1,
