@@ -1,9 +1,9 @@
 package harborwatch.clustersim;
 
-import harborwatch.stream.commit.Summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
+import harborwatch.stream.commit.Summary;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;

@@ -1,6 +1,5 @@
 package harborwatch.clustersim;
 
-import harborwatch.stream.commit.Summary;
 import static harborwatch.clustersim.Promise.require;
 
 import harborwatch.checker.score.PictureScorer;
@@ -15,6 +14,7 @@ import harborwatch.stream.commit.Cargo;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Ledger;
+import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Transfer;
 import harborwatch.stream.shard.ShardSnapshot;
 import java.util.ArrayDeque;

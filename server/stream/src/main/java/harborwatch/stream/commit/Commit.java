@@ -251,7 +251,11 @@ public record Commit(
         ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : NOTHING;
         ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : NOTHING;
         int start = block.size();
-        rows.write(block);
+        if (table == Summary.Kind.TRAILS) {
+            rows.writeForReaders(block);
+        } else {
+            rows.write(block);
+        }
         var in = new ByteReader(
                 block.putBytes(lineage).putBytes(revisions).view().position(start));
         return new Commit(

@@ -48,7 +48,8 @@ public final class CommittedTracks implements Backlog.Table {
         isSummaryDue = false;
         if (turns.endsWith(commit)) {
             goesBySummaries = !turns.isLight()
-                    && TURNS_A_SUMMARY * turns.usualRows() > LEAST_ROWS_A_TRACK * table.rows().size();
+                    && TURNS_A_SUMMARY * turns.usualRows()
+                            > LEAST_ROWS_A_TRACK * table.rows().size();
             isSummaryDue = turns.completesSummary(TURNS_A_SUMMARY) && goesBySummaries;
             mayCountAgain = true;
         }
