@@ -5,6 +5,7 @@ import harborwatch.stream.commit.Backlog;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Turns;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
@@ -12,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,8 @@ final class Recording {
     private final AtomicInteger runsWaiting = new AtomicInteger();
     private volatile @Nullable Throwable failure;
 
-    /** Null while a checkpoint has it. */
-    private final AtomicReference<@Nullable ByteWriter> spareState = new AtomicReference<>();
+    /** Empty while a checkpoint has it, and once a full heap has needed its room. */
+    private volatile SoftReference<@Nullable ByteWriter> spareState = new SoftReference<>(null);
 
     // The replica's thread changes these.
     private final Turns turns = new Turns(0.5);
@@ -104,7 +104,8 @@ final class Recording {
 
     /** Writes the open minutes as of the commits so far, on any thread. */
     Consumer<ByteWriter> capture() {
-        ByteWriter state = Objects.requireNonNullElseGet(spareState.getAndSet(null), ByteWriter::new);
+        ByteWriter state = Objects.requireNonNullElseGet(spareState.get(), ByteWriter::new);
+        spareState.clear();
         steps.add(() -> {
             unrecorded.flush();
             state.clear();
@@ -113,8 +114,7 @@ final class Recording {
         return out -> {
             runSteps();
             out.putBytes(state.view());
-            // What a storm needed is given back.
-            spareState.set(state.isMostlyUnused() ? null : state);
+            spareState = new SoftReference<>(state);
         };
     }
 

@@ -3,7 +3,9 @@ package harborwatch.storage.machine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import harborwatch.model.ByteWriter;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -14,16 +16,14 @@ public final class StateBuffer {
     /** A replica whose disk stalls must not keep the others from cutting their logs. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
-    /** After so many uses in a row that fill less than a quarter of it, it is given back. */
-    private static final int MOST_SMALL_USES = 200;
-
     public interface User {
         void use(ByteWriter empty) throws IOException;
     }
 
     private final ReentrantLock turn = new ReentrantLock(true);
-    private ByteWriter buffer = new ByteWriter();
-    private int smallUses;
+
+    /** It can have hundreds of megabytes, which a full heap needs more. */
+    private SoftReference<ByteWriter> kept = new SoftReference<>(new ByteWriter());
 
     void lendTo(User user) throws IOException {
         if (!Uninterruptibles.tryLockUninterruptibly(turn, LONGEST_WAIT)) {
@@ -31,10 +31,10 @@ public final class StateBuffer {
             return;
         }
         try {
+            ByteWriter buffer = Objects.requireNonNullElseGet(kept.get(), ByteWriter::new);
+            kept = new SoftReference<>(buffer);
             buffer.clear();
             user.use(buffer);
-            smallUses = buffer.isMostlyUnused() ? (smallUses + 1) % MOST_SMALL_USES : 1;
-            buffer = smallUses == 0 ? new ByteWriter() : buffer;
         } finally {
             turn.unlock();
         }

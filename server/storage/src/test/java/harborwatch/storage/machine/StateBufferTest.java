@@ -16,18 +16,15 @@ class StateBufferTest {
     private final List<ByteWriter> lent = new ArrayList<>();
 
     @Test
-    void itIsUsedAgainAlsoAfterAFailureUntilItHasLongBeenTooLarge() throws IOException {
+    void itIsUsedAgainAlsoAfterAFailure() throws IOException {
         write(1 << 20);
         assertThatIOException()
                 .isThrownBy(() -> buffer.lendTo(out -> {
                     out.putLong(1);
                     throw new IOException("the disk is full");
                 }));
-        for (int small = 0; small < 300; small++) {
-            write(100);
-        }
-        assertThat(lent.subList(0, 100)).containsOnly(lent.getFirst());
-        assertThat(lent.getLast().room(0).length).isLessThan(1_000);
+        write(100);
+        assertThat(lent.getLast()).isSameAs(lent.getFirst());
     }
 
     @Test
