@@ -121,12 +121,11 @@ public final class TurnSearch {
             for (Ship ship : plot.inReach()) {
                 double toEast = ship.east() - anchored.east();
                 double toNorth = ship.north() - anchored.north();
-                double squared =
-                        square(Math.sqrt(toEast * toEast + toNorth * toNorth) - rangeM) / (along + ship.variance());
-                if (squared < Coincidence.MATCH_SQUARED && ship.id() != anchored.id()) {
-                    double rad = Math.atan2(north * toEast - east * toNorth, east * toEast + north * toNorth);
+                double offSquared = square(Math.sqrt(toEast * toEast + toNorth * toNorth) - rangeM);
+                if (offSquared < Coincidence.MATCH_SQUARED * (along + ship.variance()) && ship.id() != anchored.id()) {
+                    double rad = angle(north * toEast - east * toNorth, east * toEast + north * toNorth);
                     double areaM2 = 2 * Math.PI * Math.sqrt((along + ship.variance()) * (across + ship.variance()));
-                    double gain = -Math.log(areaM2 * ship.perM2()) - squared / 2;
+                    double gain = -Numbers.roughLog(areaM2 * ship.perM2()) - offSquared / (along + ship.variance()) / 2;
                     spread(votes, rad, Math.sqrt(across + ship.variance()) / rangeM, gain);
                 }
             }
@@ -136,12 +135,20 @@ public final class TurnSearch {
         return new Guess(Motion.taking(anchor.east, anchor.north, anchored.east(), anchored.north(), rad), votes[bin]);
     }
 
+    /** Nearly all are small, and then two terms of the series will do. */
+    private static double angle(double sine, double cosine) {
+        double tangent = sine / cosine;
+        return Math.abs(sine) < cosine / 4 ? tangent * (1 - tangent * tangent / 3) : Math.atan2(sine, cosine);
+    }
+
     private static void spread(double[] votes, double rad, double sigmaRad, double gain) {
         double middle = (rad + WIDEST_RAD) / BIN_RAD;
         double sigma = Math.max(sigmaRad / BIN_RAD, 1);
         double half = sigma * Math.sqrt(2 * Math.max(gain, 0));
-        for (int bin = (int) Math.max(Math.ceil(middle - half), 0); bin < Math.min(middle + half, BINS); bin++) {
-            votes[bin] += gain - square((bin - middle) / sigma) / 2;
+        double curvature = 0.5 / (sigma * sigma);
+        int end = (int) Math.min(Math.ceil(middle + half), BINS);
+        for (int bin = (int) Math.max(Math.ceil(middle - half), 0); bin < end; bin++) {
+            votes[bin] += gain - curvature * square(bin - middle);
         }
     }
 

@@ -3,7 +3,7 @@ package harborwatch.tracking.state;
 /** Counts a tracker's {@link harborwatch.tracking.Work}. The prices leave out searches, which the index counts. */
 public final class Meter {
     public static final int REPORT = 2_500;
-    public static final int BIRTH = 3_000;
+    private static final int BIRTH = 3_000;
     /** Of the strays around a plot, for an object that is too fast for a new track. */
     public static final int RUN_SEARCH = 13_000;
 
@@ -23,9 +23,18 @@ public final class Meter {
 
     private static final int INDEX_ENTRY = 3;
 
+    private static final double BIRTHS_MEMORY_MS = 3_000;
+    private static final int LEAST_SURGE = 300;
+    private static final double NEWBORN_SHARE = 0.5;
+    private static final double NEWLY_LIVE_SHARE = 0.12;
+
     private final TrackIndex index;
     private long work;
     private boolean isShort;
+    private double births;
+    private double firstShowings;
+    private long fadedAwakeMs;
+    private boolean isCoastNew;
 
     Meter(TrackIndex index) {
         this.index = index;
@@ -37,6 +46,30 @@ public final class Meter {
 
     public long total() {
         return work + INDEX_ENTRY * index.work();
+    }
+
+    public void noteBirth() {
+        work += BIRTH;
+        births++;
+    }
+
+    public void noteFirstShowing() {
+        firstShowings++;
+    }
+
+    /** Call it at the start of each step. */
+    public void review(int tracks, long awakeMs) {
+        double kept = Math.exp((double) (fadedAwakeMs - awakeMs) / BIRTHS_MEMORY_MS);
+        births *= kept;
+        firstShowings *= kept;
+        fadedAwakeMs = awakeMs;
+        isCoastNew =
+                births > LEAST_SURGE && (births > NEWBORN_SHARE * tracks || firstShowings > NEWLY_LIVE_SHARE * tracks);
+    }
+
+    /** True while many of the tracks were born, or first shown, in the last few seconds. Nearly every plot then looks like a stray. */
+    public boolean isCoastNew() {
+        return isCoastNew;
     }
 
     public void setShort(boolean isNowShort) {
