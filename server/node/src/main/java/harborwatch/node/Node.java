@@ -137,7 +137,7 @@ public final class Node implements Closeable {
                 config.servesInMinority(),
                 Timers::monotonicMs,
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
-        warmUp = new WarmUp(gossip::health, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
+        warmUp = new WarmUp(gossip::health, this::hasWorker, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(
                 peers, copy, this::controllerLeader, contact::mayAskForChanges, new SecureRandom());
         logs = startLogs(marks, onFatal);
@@ -296,7 +296,7 @@ public final class Node implements Closeable {
             public boolean canServe() {
                 // A cold node is the last choice. But once it has had to take a worker, a second takeover would only
                 // add to the delay.
-                boolean isTooCold = warmUp.isColdAmidLoad() && !data.shards().hasWorker();
+                boolean isTooCold = warmUp.isColdAmidLoad() && !hasWorker();
                 return contact.canServe() && !gossip.isSlow() && !isTooCold && !rulesLag.isLong();
             }
 
@@ -420,6 +420,10 @@ public final class Node implements Closeable {
                 .filter(shard -> directory.replicas(shard).contains(config.id()))
                 .mapToObj(data.router()::barrier)
                 .toArray(CompletableFuture[]::new));
+    }
+
+    private boolean hasWorker() {
+        return data.shards().hasWorker();
     }
 
     private int controllerLeader() {

@@ -15,24 +15,29 @@ final class WarmUp {
     private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
     private static final int LOAD_FOR_A_COLD_WORKER = 10_000;
     private static final long LONGEST_FOR_PORT_MS = 20_000;
+    /** However light its load, a worker whose code has never run takes over a second for its first step. */
+    private static final long LONGEST_BESIDE_LIGHT_LOAD_MS = 5_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_PROBE_MS = 30_000;
 
     private final Supplier<Health> health;
+    private final BooleanSupplier hasWorker;
     private final LongSupplier monotonicMs;
     private final Compilation compilation;
     private volatile boolean isReturning;
     private volatile boolean busy;
     private volatile boolean done;
 
-    WarmUp(Supplier<Health> health, LongSupplier monotonicMs, Compilation compilation) {
+    WarmUp(Supplier<Health> health, BooleanSupplier hasWorker, LongSupplier monotonicMs, Compilation compilation) {
         this.health = health;
+        this.hasWorker = hasWorker;
         this.monotonicMs = monotonicMs;
         this.compilation = compilation;
     }
 
     /**
-     * In a busy cluster the whole rehearsal is run, while the others carry the load. In an idle one it runs beside a
+     * In a busy cluster the whole rehearsal is run, while the others carry the load. Beside a light load its start is enough, and
+     * ends if a worker comes. In an idle one it runs beside a
      * probe, which goes on until it is passed. At a time limit the node is ready if the probe is passed, and rehearses on; if not,
      * the rehearsal gives way to the probe. Both end when real work comes.
      *
@@ -49,6 +54,10 @@ final class WarmUp {
             rehearsal.accept(() -> false);
         } else if (highestLoad() == 0) {
             runWhileIdle(rehearsal, probe, startedMs);
+        } else if (!hasWorker.getAsBoolean()) {
+            busy = true;
+            long endMs = monotonicMs.getAsLong() + LONGEST_BESIDE_LIGHT_LOAD_MS;
+            rehearsal.accept(() -> monotonicMs.getAsLong() >= endMs || hasWorker.getAsBoolean());
         }
         finish(startedMs);
     }
