@@ -113,3 +113,9 @@ The node itself counts the verdicts and hands over, by the path for a lost link,
 moved its workers in 2.6 s, and being stopped for 75 of each 100 ms in 2.9 s. They came back 12 s after the fault ended. The first version
 passed workers back and forth between saturated nodes, each time with a tracker to restore, so a node whose own workers are over half busy now accuses nobody.
 A node that is held to one of its four cores still answers appends promptly. It now [finds that out itself](overload-earlier.md#refusing-whole-areas).
+
+## What timers and gossip cost
+
+A calm storm seemed to spend 1.4 µs a report on "timers, gossip, and all that fits no other". Profiles by thread show a fixed cost instead: 15 ms a second on each of three nodes at 10,000 reports
+a second, and 19 ms at 100,000, which is 0.5 µs a report. Under two fifths of it is the heartbeat, spread over a dozen methods. Most of the rest is the waking of the threads `alerts` and `awake`.
+Nothing there grows with the load, and no part is worth 1% of a core, so it was left alone. The rest of the 1.4 µs did not show in these profiles, which had no stream reader.

@@ -137,7 +137,8 @@ public final class Node implements Closeable {
                 config.servesInMinority(),
                 Timers::monotonicMs,
                 ms -> CompletableFuture.delayedExecutor(ms, TimeUnit.MILLISECONDS));
-        warmUp = new WarmUp(gossip::health, this::hasWorker, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
+        warmUp = new WarmUp(
+                gossip::health, this::hasWorker, Timers::monotonicMs, Compilation.ofThisJvm(config.nodesOnThisHost()));
         var controller = new ControllerClient(
                 peers, copy, this::controllerLeader, contact::mayAskForChanges, new SecureRandom());
         logs = startLogs(marks, onFatal);

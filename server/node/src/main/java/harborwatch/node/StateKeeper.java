@@ -4,9 +4,6 @@ import harborwatch.control.registry.Tables;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.node.gossip.Witness;
-import harborwatch.raft.LogEnd;
-import harborwatch.raft.Mark;
-import harborwatch.raft.Progress;
 import harborwatch.services.access.Tokens;
 import harborwatch.services.signin.Sessions;
 import harborwatch.storage.disk.MarkFolder;
@@ -37,13 +34,11 @@ final class StateKeeper {
         restUntilMs = monotonicMs.getAsLong();
     }
 
-    /** The state's version is marked as a log's term is, and beside the logs' marks. */
+    /** The state's version is marked beside the logs' marks. */
     static Witness witnessIn(Path markFolder) throws IOException {
         MarkFolder.open(markFolder);
         var mark = new ProgressMark(markFolder.resolve("state"));
-        return new Witness(
-                mark.get().stream().mapToLong(last -> last.progress().term()).findAny(),
-                version -> mark.set(new Mark(new Progress(version, LogEnd.EMPTY), List.of())));
+        return new Witness(mark.number(), mark::setNumber);
     }
 
     /** A node that restarts while the controller is down has only this file, so it should know its replicas and revocations. */

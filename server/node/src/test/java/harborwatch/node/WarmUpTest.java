@@ -30,7 +30,8 @@ final class WarmUpTest {
             """)
     void aNodeRehearsesOnlyWhileThatCostsNoRealWork(
             String situation, Compilation compilation, int firstLoad, int laterLoad, long expectedMs) {
-        var warmUp = new WarmUp(() -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> true, () -> nowMs, compilation);
+        var warmUp = new WarmUp(
+                () -> healthAt(rehearsedMs == 0 ? firstLoad : laterLoad), () -> true, () -> nowMs, compilation);
 
         warmUp.run(_ -> {}, this::rehearse, drillThatIsSlowUntil(0));
 
@@ -47,7 +48,8 @@ final class WarmUpTest {
             """)
     void anIdleNodeIsNotReadyWhileItsCommitsAreSlow(
             String situation, long slowUntilMs, long loadFromMs, long earliestMs, long latestMs) {
-        var warmUp = new WarmUp(() -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
+        var warmUp = new WarmUp(
+                () -> healthAt(nowMs < loadFromMs ? 0 : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
         assertThat(warmUp.whyNotReady()).isPresent();
 
         warmUp.run(_ -> {}, this::rehearse, drillThatIsSlowUntil(slowUntilMs));
@@ -58,7 +60,8 @@ final class WarmUpTest {
 
     @Test
     void aPromptNodeIsReadyAtItsLimitAndRehearsesOnUntilWorkComes() {
-        var warmUp = new WarmUp(() -> healthAt(nowMs < 9_000 ? 0 : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
+        var warmUp = new WarmUp(
+                () -> healthAt(nowMs < 9_000 ? 0 : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
 
         warmUp.run(
                 _ -> {},
@@ -81,7 +84,8 @@ final class WarmUpTest {
             """)
     void thePortsRehearsalGivesWayOnlyToSendersThatWaitedThroughAnOutage(
             String situation, boolean isReturning, int firstLoad, long expectedMs) {
-        var warmUp = new WarmUp(() -> healthAt(nowMs == 0 ? firstLoad : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
+        var warmUp = new WarmUp(
+                () -> healthAt(nowMs == 0 ? firstLoad : 100), () -> true, () -> nowMs, Compilation.ON_SPARE_CORES);
         if (isReturning) {
             warmUp.onReturning();
         }
@@ -95,7 +99,8 @@ final class WarmUpTest {
     @ParameterizedTest
     @CsvSource({"999999, 5000", "2000, 2000"})
     void besideALightLoadThatOthersCarryItRehearsesBrieflyOrUntilItMustWork(long worksFromMs, long expectedMs) {
-        var warmUp = new WarmUp(() -> healthAt(100), () -> nowMs >= worksFromMs, () -> nowMs, Compilation.ON_SPARE_CORES);
+        var warmUp =
+                new WarmUp(() -> healthAt(100), () -> nowMs >= worksFromMs, () -> nowMs, Compilation.ON_SPARE_CORES);
 
         warmUp.run(
                 _ -> {},

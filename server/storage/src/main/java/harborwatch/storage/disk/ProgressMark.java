@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,15 @@ public final class ProgressMark {
 
     public Optional<Mark> get() {
         return Optional.ofNullable(mark);
+    }
+
+    /** For a mark that holds only a number, such as a version. */
+    public OptionalLong number() {
+        return get().stream().mapToLong(last -> last.progress().term()).findAny();
+    }
+
+    public void setNumber(long number) {
+        set(new Mark(new Progress(number, LogEnd.EMPTY), List.of()));
     }
 
     /** One call at a time. */

@@ -18,6 +18,7 @@ import java.util.Set;
 public enum FaultCase {
     CALM((stage, _) -> stage.hold()),
     KILL(Faults::kill),
+    HAND_BACK(Faults::killAndHandBack),
     KILL_ALL((stage, _) -> Faults.killAll(stage)),
     REBOOT_ALL((stage, _) -> Faults.rebootAll(stage)),
     PAUSE_1S((stage, node) -> Faults.pause(stage, node, 1_000)),

@@ -33,6 +33,13 @@ final class Faults {
         stage.restart(List.of(node));
     }
 
+    /** The case's longest stall is then that of the cold node's first worker, unless the kill's is longer. */
+    static void killAndHandBack(Stage stage, int node) throws IOException, InterruptedException {
+        kill(stage, node);
+        stage.awaitWorkers(node);
+        stage.note("node " + node + " has a worker again");
+    }
+
     static void killAll(Stage stage) throws IOException, InterruptedException {
         stage.outage(() -> {
             stage.kill(stage.rig.nodes());
