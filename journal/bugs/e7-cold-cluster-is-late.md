@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: the outside audit
-- Test: `RouterTest.whatWaitedForAStrainedWorkerHasOnlyTheRestOfItsTimeAtTheNext`
+- Test: `ImpatientSenderTest.whatWaitedForAnotherWorkerHasOnlyTheRestOfItsTime`
 
 On a busy machine, three new nodes on two cores refused most of an ordinary 12,000 reports a second, and had an eighth of the ships on the screen after 15 s. There were three causes.
 

@@ -13,11 +13,13 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -64,6 +66,35 @@ class FloodedGatewayTest {
                                     .header(ObservationFormat.RESENT_HEADER, "1"))
                             .body())
                     .startsWith("{\"saved\":3000,");
+        }
+    }
+
+    /** The workers answer none of the backlog, so its window stays full. */
+    @Test
+    void liveReportsAreReadBesideABacklogOfWhichLittleIsAskedToComeAgain() throws Exception {
+        try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
+            var held = new CompletableFuture<Outcome>();
+            server.workers = rows ->
+                    rows.sensor[0].equals("flush") ? held : CompletableFuture.completedFuture(new Outcome(List.of()));
+            String backlog = dated(lines("flush", 0, 3_000), System.currentTimeMillis() - 20_000);
+            var refusals = new LinkedBlockingQueue<HttpResponse<String>>();
+            for (int body = 0; body < 200; body++) {
+                var _ = server.sendAsync(server.post(PATH, ADMIN, backlog)).thenAccept(refusals::add);
+            }
+            var first = new ArrayList<>(List.of(refusals.take()));
+
+            // It is dated ahead, so that it is still live on a slow machine.
+            String live = dated(lines("live", 0, 3_000), System.currentTimeMillis() + 4_000);
+            assertThat(server.send(server.post(PATH, ADMIN, live)).body()).startsWith("{\"saved\":3000,");
+
+            while (first.size() < 100) {
+                first.add(refusals.take());
+            }
+            assertThat(first).filteredOn(reply -> reply.statusCode() == 429).hasSizeBetween(1, 50);
+            assertThat(first)
+                    .filteredOn(reply -> reply.statusCode() != 429)
+                    .allMatch(reply ->
+                            reply.body().startsWith("{\"saved\":0,\"refused\":[{\"line\":1,\"reason\":\"overload\""));
         }
     }
 
@@ -138,6 +169,10 @@ class FloodedGatewayTest {
                     .readLine()
                     .substring(9, 12);
         }
+    }
+
+    private static String dated(String lines, long time) {
+        return lines.replaceAll("\"time\":\\d+", "\"time\":" + time);
     }
 
     private static String lines(String sensor, int fromSeq, int toSeq) {

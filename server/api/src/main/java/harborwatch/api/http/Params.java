@@ -20,6 +20,8 @@ import tools.jackson.databind.ObjectReader;
 public final class Params {
     private static final ObjectReader BODIES = Json.MAPPER.reader(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
+    static final String BEGINNING = "beginning";
+
     private Params() {}
 
     /** The whole world if there is no {@code bbox}. It is cut to the caller's area. */
@@ -66,6 +68,11 @@ public final class Params {
             throw new ApiException(
                     400, name + " must be milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:00Z");
         }
+    }
+
+    /** For a {@link Routes.Turnstile}, once: the first bytes of a body that has yet to come. */
+    public static byte[] takeBeginning(RoutingContext request) {
+        return request.remove(BEGINNING);
     }
 
     public static byte[] body(RoutingContext request) {

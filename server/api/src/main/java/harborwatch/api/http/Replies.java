@@ -203,7 +203,10 @@ public final class Replies {
     static void error(HttpServerResponse response, ApiException error) {
         switch (error.status()) {
             case 401 -> response.putHeader("WWW-Authenticate", "Bearer");
-            case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
+            case 429, 503 ->
+                response.putHeader(
+                        HttpHeaders.RETRY_AFTER,
+                        Objects.requireNonNullElse(response.headers().get(HttpHeaders.RETRY_AFTER), "1"));
             default -> {}
         }
         byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("error", String.valueOf(error.getMessage())));

@@ -2,6 +2,7 @@ package harborwatch.api.http;
 
 import harborwatch.services.ApiException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Vert.x's BodyHandler would take a body that curl -d sends for a form, and counts no memory.
  */
 final class Upload {
+    private static final int BEGINNING_BYTES = 256;
     private static final int FIRST_BYTES = 4 << 10;
     /** A body of a stated length gets up to so many times the room that it has filled, so that little of it is copied twice. */
     private static final int GROWTH = 8;
@@ -93,6 +95,11 @@ final class Upload {
         if (turnstile != null && (statedBytes == 0 ? received : statedBytes - received) > SMALL_BYTES) {
             Routes.Turnstile asked = turnstile;
             turnstile = null;
+            request.put(
+                    Params.BEGINNING,
+                    from > 0
+                            ? bytes
+                            : ByteBufUtil.getBytes(piece, piece.readerIndex(), Math.min(received, BEGINNING_BYTES)));
             asked.await(request, Math.max(statedBytes, received), () -> isOver, this::onTurn);
             setWaiting(!hasHadTurn);
         }

@@ -1,5 +1,6 @@
 package harborwatch.api.ingest;
 
+import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -64,19 +65,6 @@ public final class IngestEndpoints implements Endpoints {
     private static final int SMALL_BODY_BYTES = 16 << 10;
     private static final String TURN = "turn";
     private static final String TURN_AT_MS = "turnAtMs";
-
-    /** Each of a sender's lanes has a queue, a window and a share of memory of its own, so that its flood holds up neither of the others. */
-    private enum Lane {
-        FRESH,
-        /** Refusing these would settle nothing. */
-        REPEATS,
-        DISTRESS;
-
-        @SuppressWarnings("EnumOrdinal") // It only tells them apart.
-        long of(int sender) {
-            return (long) sender << 2 | ordinal();
-        }
-    }
 
     private final Workers workers;
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
@@ -146,7 +134,8 @@ public final class IngestEndpoints implements Endpoints {
     }
 
     private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
-        queuesOf(request).add(laneOf(request).of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
+        Lane lane = laneOf(request, Params.takeBeginning(request));
+        queuesOf(request).add(lane.of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
             request.put(TURN, turn).put(TURN_AT_MS, windows.nowMs());
             request.addEndHandler(_ -> turn.release());
             if (turn.pass() != null) {
@@ -171,8 +160,12 @@ public final class IngestEndpoints implements Endpoints {
         return type != null && type.startsWith(ObservationFormat.BINARY_TYPE);
     }
 
-    private static Lane laneOf(RoutingContext request) {
-        return request.request().headers().contains(ObservationFormat.RESENT_HEADER) ? Lane.REPEATS : Lane.FRESH;
+    private static Lane laneOf(RoutingContext request, byte[] beginning) {
+        return isResent(request) ? Lane.REPEATS : Lane.byAge(beginning, System.currentTimeMillis());
+    }
+
+    private static boolean isResent(RoutingContext request) {
+        return request.request().headers().contains(ObservationFormat.RESENT_HEADER);
     }
 
     private static long deadlineOf(RoutingContext request) {
@@ -204,6 +197,7 @@ public final class IngestEndpoints implements Endpoints {
         private final RoutingContext request;
         private final Context eventLoop;
         private final int sender;
+        private final Lane lane;
         private final long deadline;
         private final int bodyBytes;
         private final UnknownKeys unknown;
@@ -212,6 +206,9 @@ public final class IngestEndpoints implements Endpoints {
         private final long receivedAtNanos = System.nanoTime();
         /** The time that an upload takes is its sender's, and does not count as waiting. */
         private long arrivedAtMs;
+
+        /** Whether it is shed, and its sender has others shed too. */
+        private boolean isInFlood;
 
         private @Nullable Body body;
         private @Nullable Skim firstSkim;
@@ -224,22 +221,34 @@ public final class IngestEndpoints implements Endpoints {
             unknown = Params.unknownKeys(request);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
+            lane = laneOf(request, bytes);
             body = isBinary(request) ? new BinaryBody(bytes) : new JsonBody(bytes, unknown);
-            memory = budget.claim(Long.hashCode(laneOf(request).of(sender)), bodyBytes);
+            memory = budget.claim(Long.hashCode(lane.of(sender)), bodyBytes);
         }
 
         void start() {
             request.addEndHandler(_ -> ended.complete(null));
             Turn hadInSocket = turnInSocket();
             CompletableFuture<Turn> turn = hadInSocket == null
-                    ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(lane(), bodyBytes))
+                    ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(laneToWaitIn(), bodyBytes))
                     : CompletableFuture.completedFuture(hadInSocket);
             CompletableFuture<Verdicts> verdicts = turn.thenCompose(this::onTurn);
             long inSocketMs = hadInSocket == null ? 0 : hadInSocket.waitedMs();
             Future.fromCompletionStage(verdicts, eventLoop)
                     .andThen(_ -> memory.release())
                     .onSuccess(all -> reply(all, inSocketMs))
-                    .onFailure(request::fail);
+                    .onFailure(this::fail);
+        }
+
+        /** What comes again in a flood then waits with the backlog, and not with live reports. */
+        private void fail(Throwable failure) {
+            if (isInFlood
+                    && Throwables.getRootCause(failure) instanceof ApiException refusal
+                    && refusal.status() == 429
+                    && !Replies.isOver(request)) {
+                request.response().putHeader(HttpHeaders.RETRY_AFTER, Integer.toString(Lane.OLD_AFTER_S));
+            }
+            request.fail(failure);
         }
 
         /** Slow uploads can fill a window with no load on the workers. So one that found no room asks again, now that it has come. */
@@ -252,29 +261,30 @@ public final class IngestEndpoints implements Endpoints {
         }
 
         /** Only a body that would have to wait is searched for distress. */
-        private Lane lane() {
-            Lane lane = laneOf(request);
+        private Lane laneToWaitIn() {
             return queuesOf(request).isOpen(lane.of(sender)) || skim().maybeDistress().length == 0
                     ? lane
                     : Lane.DISTRESS;
         }
 
         /** It comes even if the sender has gone, whose distress is still saved. */
-        private CompletableFuture<Turn> awaitTurn(Lane lane, long bytes) {
+        private CompletableFuture<Turn> awaitTurn(Lane waitsIn, long bytes) {
             var turn = new CompletableFuture<Turn>();
-            queuesOf(request).add(lane.of(sender), bytes * weightOf(request), () -> false, turn::complete);
+            queuesOf(request).add(waitsIn.of(sender), bytes * weightOf(request), () -> false, turn::complete);
             return turn;
         }
 
         private CompletableFuture<Verdicts> onTurn(Turn turn) {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
-            if (pass != null && !ended.isDone() && !memory.isOverBudget()) {
+            boolean givesWay = lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender));
+            if (pass != null && !givesWay && !ended.isDone() && !memory.isOverBudget()) {
                 return submit(
                         pass.renew((long) bodyBytes * weightOf(request)),
                         () -> takeBody().read());
             }
             turn.release();
+            isInFlood = givesWay || windows.isFlooding(lane.of(sender));
             return shed(turn.waitedMs() <= Windows.DEADLINE_MS);
         }
 
@@ -316,7 +326,7 @@ public final class IngestEndpoints implements Endpoints {
                     .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
                     .thenCombine(first, (repeated, urgent) -> {
-                        if (!skim.hasTaken()) {
+                        if (!skim.hasTaken() && mayComeAgain()) {
                             throw new ApiException(
                                     429,
                                     "this node is receiving more than it can publish in time; none of these is saved");
@@ -325,6 +335,11 @@ public final class IngestEndpoints implements Endpoints {
                                 .plus(urgent)
                                 .plus(repeated);
                     });
+        }
+
+        /** A 429 asks for the body again. A backlog would then come again and again, and take the time that the shortage leaves. */
+        private boolean mayComeAgain() {
+            return lane == Lane.LIVE || isResent(request) || windows.mayComeAgain(lane.of(sender), bodyBytes);
         }
 
         private Skim skim() {
@@ -348,10 +363,10 @@ public final class IngestEndpoints implements Endpoints {
                 return CompletableFuture.completedFuture(Verdicts.NONE);
             }
             Submission distress = skim.read(lines);
-            DistressLane lane = distressBySender.getUnchecked(sender);
+            DistressLane allowance = distressBySender.getUnchecked(sender);
             long nowMs = windows.nowMs();
-            synchronized (lane) {
-                distress.keepOnly(row -> lane.passes(distress.batch(), row, nowMs));
+            synchronized (allowance) {
+                distress.keepOnly(row -> allowance.passes(distress.batch(), row, nowMs));
             }
             distress.lines().forEach(skim::take);
             return submit(distress);
@@ -397,8 +412,8 @@ public final class IngestEndpoints implements Endpoints {
             if (batch.size() == 0) {
                 return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
             }
-            CompletableFuture<Outcome> outcome = workers.submit(
-                    sender, batch, windows.nowMs() - arrivedAtMs, laneOf(request) == Lane.REPEATS, deadline);
+            CompletableFuture<Outcome> outcome =
+                    workers.submit(sender, batch, windows.nowMs() - arrivedAtMs, isResent(request), deadline);
             var _ = ended.thenRun(() -> {
                 if (!outcome.isDone()
                         && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Demand {
     /** A report that overruns its source's usual delay by this much is stale. Half of it is within a scan's disorder. */
-    static final long STALE_AFTER_MS = 2_000;
+    static final long STALE_AFTER_MS = 2_200;
 
     /** Over a radar's turn. */
     private static final double MEMORY_MS = 3_000;
@@ -123,10 +123,11 @@ final class Demand {
             int offered = 0;
             int first = row;
             do {
+                batch.heldUpMs = Math.min(batch.heldUpMs, usualTime - rows.time[row]);
                 if (rows.time[row] < usualTime - STALE_AFTER_MS) {
                     batch.stale.set(row);
                     sender.quickStaleRows++;
-                    batch.wantedRows += thinning.isEmpty() ? 1 : 0;
+                    batch.wantedRows++;
                 } else if (isClosed || (halvings > 0 && Thinning.skips(key, halvings, rows, row))) {
                     // Counted alike whether or not the sender has kept the others back.
                     offered += Thinning.isProbe(rows, row) ? Thinning.PROBE_EVERY : 0;
@@ -148,19 +149,16 @@ final class Demand {
         }
     }
 
-    /** True if the load has plainly fallen. A worker with little to spare would else thin the usual load until its memory had faded. */
-    boolean forgetFloods(long nowMs) {
-        boolean hasFallen = false;
+    /** For a load that has plainly fallen. A worker with little to spare would else thin the usual load until its memory had faded. */
+    void forgetFloods(long nowMs) {
         for (Sender sender : senders.values()) {
             double change = sender.change((double) Math.max(1, nowMs - fadedAtMs));
             if (change > 0 && change < 1 / QUICK_NOISE) {
-                hasFallen = true;
                 sender.sources
                         .values()
                         .forEach(source -> source.byArea.values().forEach(count -> count.rows *= change));
             }
         }
-        return hasFallen;
     }
 
     void fade(long nowMs) {

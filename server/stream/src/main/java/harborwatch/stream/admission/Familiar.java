@@ -29,7 +29,7 @@ final class Familiar {
         for (int row = 0; row < tracks.size(); row++) {
             long leaf = Cells.leafAt(tracks.latE7(row), tracks.lonE7(row));
             int area = Thinning.areaOf(leaf);
-            expectTrackAt(leaf);
+            places.add(Cells.parent(leaf, PLACE_LEVEL));
             tracksByArea.addTo(area, 1);
             boolean isNamed = tracks.identity(row) != Identity.NONE;
             (isNamed ? namedByArea : namelessByArea)
@@ -45,23 +45,20 @@ final class Familiar {
         return namelessByArea.getOrDefault(area, namedByArea.get(area));
     }
 
-    boolean hasKnownWater() {
-        return !tracksByArea.keySet().intStream().allMatch(this::isYoung);
-    }
-
     boolean isYoung(int area) {
         return standing(area) < KNOWN_VERSION;
     }
 
     /** Whether a report lies in young water, where no track is, and is of no ship on the screen. */
     boolean isStranger(long identity, long leaf) {
-        return isYoung(Thinning.areaOf(leaf))
+        return !equals(NOTHING)
+                && isYoung(Thinning.areaOf(leaf))
                 && !places.contains(Cells.parent(leaf, PLACE_LEVEL))
                 && !identities.contains(identity);
     }
 
-    void expectTrackAt(long leaf) {
-        places.add(Cells.parent(leaf, PLACE_LEVEL));
+    boolean isThinnedOut(Observations rows, int row, long leaf, Thinning thinning) {
+        return thinning.refuses(rows, row, leaf) || thinning.closed().contains(areaOf(rows, row, leaf, thinning));
     }
 
     IntSet areas() {

@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
- * Decides what an overloaded worker refuses, as a pure function of what is offered and what it can do. Senders within an equal
+ * Decides what a worker refuses in a lasting shortage, as a pure function of what is offered and what it can do. Senders within an equal
  * share lose nothing. The others lose, in this order:
  *
  * <ol>
@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  * See journal/overload.md.
  */
 public final class Triage {
-    /** The delay over the whole path that an overloaded worker keeps. Less would not even out the radars' bursts. */
+    /** The delay over the whole path that a worker keeps in a lasting shortage. Less would not even out the radars' bursts. */
     private static final double TARGET_MS = 400;
     /** A delay that is off the target is made good in this long. */
     private static final double CORRECTING_MS = 2_000;
@@ -100,17 +100,16 @@ public final class Triage {
             double sharedCapacity,
             long delayMs,
             boolean isBacklogged,
-            long overloadedForMs,
+            long shortForMs,
             Familiar familiar) {}
 
     /**
      * What to refuse until the next plan.
      *
      * @param thinning for the {@code limited} senders. One that has not been measured yet is neither that nor {@code spared}
-     * @param finding the open areas with many objects still to be found
      */
-    public record Plan(Thinning thinning, IntSet limited, IntSet spared, IntSet finding, OverloadedAreas areas) {
-        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), IntSet.of(), OverloadedAreas.NONE);
+    public record Plan(Thinning thinning, IntSet limited, IntSet spared, OverloadedAreas areas) {
+        static final Plan OPEN = new Plan(Thinning.NONE, IntSet.of(), IntSet.of(), OverloadedAreas.NONE);
 
         public Thinning forSender(int sender) {
             return limited.contains(sender) ? thinning : Thinning.NONE;
@@ -141,9 +140,11 @@ public final class Triage {
         List<Flow> open =
                 flows.stream().filter(flow -> !closed.contains(flow.area())).toList();
         // Skipping scans spares no birth in young water, but does spare the false ones that come with so many reports.
+        // A worker with no queue may have much more to spare than it seems, since each step has a fixed cost.
         double allowed = left
                 * (!births.isEmpty() || load.delayMs() < TARGET_MS ? 1 : load.capacity() / load.steadyCapacity())
-                * Math.clamp(1 + (TARGET_MS - (double) load.delayMs()) / CORRECTING_MS, 0.45, 1.2);
+                * Math.clamp(1 + (TARGET_MS - (double) load.delayMs()) / CORRECTING_MS, 0.45, 1.2)
+                * Math.max(1, 2 - (double) load.delayMs() / (TARGET_MS / 2));
         Int2IntMap halvings = thin(open, allowed, before.halvings());
         if (load.delayMs() > 2 * TARGET_MS) {
             // Senders that wait for their answers seem to offer less than they have.
@@ -157,7 +158,7 @@ public final class Triage {
                         .map(Flow::area)
                         .toList()),
                 shown(closed));
-        return new Plan(new Thinning(halvings, closed), limited, spared, births.keySet(), areas);
+        return new Plan(new Thinning(halvings, closed), limited, spared, areas);
     }
 
     /** For a worker that can save only distress. No sender is limited, so all are heard again at once when that ends. */
@@ -166,7 +167,7 @@ public final class Triage {
         load.flows().forEach(flow -> closed.add(flow.area()));
         closed.remove(Flow.ANYWHERE);
         var thinning = new Thinning(Thinning.NONE.halvings(), closed);
-        return new Plan(thinning, IntSet.of(), IntSet.of(), IntSet.of(), new OverloadedAreas(List.of(), shown(closed)));
+        return new Plan(thinning, IntSet.of(), IntSet.of(), new OverloadedAreas(List.of(), shown(closed)));
     }
 
     /** For a worker that refuses nothing yet: one sender's births must not hold up the senders that need little. */
@@ -176,7 +177,6 @@ public final class Triage {
                 Thinning.NONE,
                 IntSet.of(),
                 spare(work, work, load.sharedCapacity(), last.spared()),
-                IntSet.of(),
                 OverloadedAreas.NONE);
     }
 
@@ -260,7 +260,7 @@ public final class Triage {
                 // A bad spell passes sooner than a closed area stops costing.
                 fits = hasTime
                         || leastOpen + least.get(area) <= room * load.bestCapacity() / load.steadyCapacity()
-                        || load.overloadedForMs() < LASTING_MS;
+                        || load.shortForMs() < LASTING_MS;
             }
             if (fits || area == inOrder.getFirst()) {
                 usualOpen += usual.get(area);

@@ -28,8 +28,6 @@ final class Request {
     /** Whether the outcome of any attempt has been unknown. */
     volatile boolean wasInDoubt;
 
-    private long hurriedUntil = Long.MAX_VALUE;
-
     private final List<Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;
@@ -41,15 +39,6 @@ final class Request {
         this.sender = sender;
         this.deadline = deadline;
         this.givenUpAtMs = givenUpAtMs;
-    }
-
-    /** From now on its attempts save nothing after that time of the cluster's, though the caller allowed more. */
-    synchronized void hurry(long until) {
-        hurriedUntil = Math.min(hurriedUntil, until);
-    }
-
-    synchronized long nextDeadline() {
-        return Math.min(deadline, hurriedUntil);
     }
 
     synchronized void open(int parts) {

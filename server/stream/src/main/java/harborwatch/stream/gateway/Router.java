@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,12 +48,6 @@ public final class Router {
 
     private static final long PATIENCE_MS = 4_000;
 
-    /** A worker with no queue takes rows however long they have waited. If they waited for an overloaded one, this is their limit. */
-    private static final long TIMELY_MS = 2_000;
-
-    private static final long TIMELY_IF_QUEUED_MS = 2_600;
-    private static final long PAUSE_MS = 700;
-
     private static final long RETRY_DECLINED_AFTER_MS = 20;
     private static final long TAKEOVER_MS = 800;
     private static final long INQUIRE_AFTER_MS = 400;
@@ -63,8 +56,6 @@ public final class Router {
     /** A part that is with a worker, or that waits for one if not {@code sent}. */
     private record Attempt(Part part, boolean sent, long epoch, long sinceMs) {}
 
-    private record Answering(long sinceMs, long untilMs) {}
-
     private final int node;
     private final Directory directory;
     private final Network network;
@@ -72,7 +63,6 @@ public final class Router {
     private final AtomicLong requestIds;
     private final Enquiries enquiries;
     private final RepeatFinder repeats;
-    private final Map<Integer, Answering> answering = new ConcurrentHashMap<>();
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
 
@@ -172,7 +162,7 @@ public final class Router {
         switch (reply) {
             case Told told -> enquiries.receive(told);
             case Answered answered ->
-                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered, hasQueued(attempt)));
+                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered));
             case Dropped dropped ->
                 end(
                         reply,
@@ -264,7 +254,7 @@ public final class Router {
                             leader.epoch(),
                             part.request().sender,
                             part.request().isResent,
-                            part.request().nextDeadline(),
+                            part.request().deadline,
                             (int) (now - part.request().arrivedAtMs),
                             now,
                             part.observations(),
@@ -289,25 +279,14 @@ public final class Router {
         (isWithWorker ? wantCalmPoll : wantPoll).run();
     }
 
-    /** To be asked with each answer. A worker that answered others throughout a long wait had a queue, and no pause. */
-    private boolean hasQueued(Attempt attempt) {
-        long now = nowMs();
-        Answering run = answering.merge(
-                attempt.part().shard(),
-                new Answering(now, now),
-                (last, fresh) -> now - last.untilMs() > PAUSE_MS ? fresh : new Answering(last.sinceMs(), now));
-        return now - Math.max(attempt.sinceMs(), run.sinceMs()) > PAUSE_MS;
-    }
-
-    private void settle(Part part, Answered answered, boolean hasQueued) {
+    private void settle(Part part, Answered answered) {
         var refusals = new ArrayList<Refusal>();
         boolean mayBeForgotten = false;
         for (int i = 0; i < answered.rows().length; i++) {
             int answer = answered.answers()[i];
             if (!Answered.isRedirect(answer)) {
                 int row = part.requestRows()[answered.rows()[i]];
-                refusals.add(new Refusal(
-                        row, verdictOf(answer, answered.logTime() > part.request().deadline), answered.logTime()));
+                refusals.add(new Refusal(row, Verdict.of(answer), answered.logTime()));
                 long ageMs = answered.logTime() - part.observations().time[answered.rows()[i]];
                 mayBeForgotten |= part.request().wasInDoubt && ageMs >= Verdict.REPEAT_WINDOW_MS;
             }
@@ -317,18 +296,9 @@ public final class Router {
             return;
         }
         if (refusals.size() < answered.rows().length && part.observations().size() > 0) {
-            if (hasQueued || !answered.thinning().isEmpty()) {
-                long limitMs = answered.thinning().isEmpty() ? TIMELY_IF_QUEUED_MS : TIMELY_MS;
-                part.request().hurry(answered.logTime() + part.request().arrivedAtMs + limitMs - nowMs());
-            }
             start(part.request(), redirected(part, answered));
         }
         part.request().close(part.shard(), refusals, answered);
-    }
-
-    /** Another attempt may still save the report before the caller's own deadline. */
-    private Verdict verdictOf(int answer, boolean isPastCallersDeadline) {
-        return answer == Verdict.EXPIRED.code() && !isPastCallersDeadline ? Verdict.OVERLOAD : Verdict.of(answer);
     }
 
     private static List<Part> redirected(Part part, Answered answered) {

@@ -32,6 +32,7 @@ public final class Windows {
     /** A slower answer leaves too little of the 3 s for publishing, so it opens no window. */
     private static final long SLOWEST_ANSWER_MS = 2_000;
 
+    private static final long FEW_BYTES = 256 << 10;
     private static final long FORGET_AFTER_MS = 30_000;
 
     private static final class Window {
@@ -46,6 +47,10 @@ public final class Windows {
         long answeredAtMs;
         long floodedAtMs = Long.MIN_VALUE / 2;
         long usedAtMs;
+        /** Of the shed bodies that were asked to come again. It fades. */
+        double invitedBytes;
+
+        long invitedAtMs;
 
         void onAnswer(double bytes, double moreRefused, long nowMs) {
             long gapMs = Math.min(nowMs - answeredAtMs, DEADLINE_MS);
@@ -155,8 +160,18 @@ public final class Windows {
         return windowOf(sender).heldBytes == 0;
     }
 
-    synchronized boolean isFlooding(long sender) {
+    public synchronized boolean isFlooding(long sender) {
         return nowMs() - windowOf(sender).floodedAtMs <= DEADLINE_MS;
+    }
+
+    /** Counts a shed body, if there is a fair chance that it would be saved later: no more may come again than is being served. */
+    public synchronized boolean mayComeAgain(long sender, long bytes) {
+        Window window = windowOf(sender);
+        window.invitedBytes *= StrictMath.exp((double) (window.invitedAtMs - nowMs()) / MEMORY_MS);
+        window.invitedAtMs = nowMs();
+        boolean may = window.invitedBytes <= window.servedBytes / 2 + FEW_BYTES;
+        window.invitedBytes += may ? bytes : 0;
+        return may;
     }
 
     synchronized void onShed(long sender) {

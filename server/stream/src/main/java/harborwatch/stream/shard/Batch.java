@@ -27,6 +27,8 @@ public final class Batch {
     public int wantedRows;
     /** How many of those had not been held up before they were sent. */
     public int liveRows;
+    /** By how much its newest row had been held up, by its sensor's standard. */
+    public long heldUpMs = Long.MAX_VALUE;
     /** How many that this step took needed no work, such as repeats. */
     public int idleRows;
 

@@ -75,8 +75,6 @@ public final class Pending {
     /** Reports are waiting for the worker's time, which a move would free. */
     public boolean hurriesMoves;
 
-    public boolean releasesCells;
-
     public ByteBuffer summaryPiece = ByteBuffer.allocate(0);
 
     @Nullable

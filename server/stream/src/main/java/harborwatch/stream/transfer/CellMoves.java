@@ -108,7 +108,6 @@ public final class CellMoves {
             }
         }
         windowIds = moves.isEmpty() ? LEAST_WINDOW_IDS : windowIds;
-        record.releasesCells = !releasing.isEmpty();
         return releasing;
     }
 

@@ -56,6 +56,7 @@ import harborwatch.tracking.Handoff;
 import harborwatch.tracking.SensorEstimate;
 import harborwatch.tracking.Step;
 import harborwatch.tracking.Tracking;
+import harborwatch.tracking.Work;
 import harborwatch.tracking.track.Part;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -98,7 +99,6 @@ final class Composer {
 
     private final Observations admitted = new Observations();
     private final SharedCells sharedCells;
-    private final StepBudget pace = new StepBudget();
     private final SegmentEncoder observations = new SegmentEncoder();
     private final ByteWriter scratch = new ByteWriter();
     private final LongLinkedOpenHashSet renamed = new LongLinkedOpenHashSet();
@@ -108,7 +108,8 @@ final class Composer {
     private @Nullable Watch watch;
     private @Nullable Tracking tracker;
     private @Nullable TrackRows onTrial;
-    private Budget budget = pace.next(false);
+    private Budget budget = Budget.AMPLE;
+    private Work work = Work.NONE;
     private ShardCounters received;
     private CellMap recordedOwnership;
     private long logTime;
@@ -212,9 +213,8 @@ final class Composer {
             tracking.restate(renamed.removeFirstLong(), logTime);
         }
         List<CellMove> releasing = advanceMoves(record);
-        long beganNanos = context.nanoTime().getAsLong();
         Step step = tracking.finishStep(logTime, budget);
-        pace.onStep(step.work(), (double) (context.nanoTime().getAsLong() - beganNanos) / 1e6);
+        work = step.work();
         if (faulty != null) {
             Salvage.add(faulty, step, this::newTrackId);
         }
@@ -307,8 +307,9 @@ final class Composer {
         }
     }
 
-    StepBudget pace() {
-        return pace;
+    /** The tracker's, in the last step. */
+    Work work() {
+        return work;
     }
 
     /** For the next step. */

@@ -15,6 +15,9 @@ final class InFlight {
     private final long tickMs;
     private long windowEndMs = Long.MIN_VALUE;
     private long lastMs;
+    private long sampleMs;
+    private long sampledAtMs = Long.MIN_VALUE;
+    private long usualMs;
     private long quickestMs;
     private long quickestBeforeMs;
 
@@ -30,6 +33,16 @@ final class InFlight {
         }
         quickestMs = Math.min(quickestMs, tookMs);
         lastMs = tookMs;
+        if (nowMs - tookMs >= sampledAtMs) {
+            usualMs = Math.min(sampleMs, tookMs);
+            sampleMs = tookMs;
+            sampledAtMs = nowMs;
+        }
+    }
+
+    /** From an append to its commit. It is the shorter of the last two that did not overlap, since one slow commit was a stall. */
+    long usualMs() {
+        return usualMs;
     }
 
     /** A commit may take half as long again as the quickest, and still hold up no beat. One that takes twice as long has met a queue. */

@@ -9,7 +9,6 @@ import harborwatch.stream.admission.Excess;
 import harborwatch.stream.admission.Intake;
 import harborwatch.stream.admission.LoadMeter;
 import harborwatch.stream.admission.LogRoom;
-import harborwatch.stream.admission.Overdue;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.commit.Summary;
@@ -37,7 +36,6 @@ import harborwatch.stream.shard.ShardState;
 import harborwatch.stream.shard.ShardTerritory;
 import harborwatch.stream.shard.Slice;
 import harborwatch.stream.transfer.TransferSender;
-import harborwatch.tracking.Budget;
 import harborwatch.tracking.SensorEstimate;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -68,6 +66,9 @@ final class Worker {
     private static final long REST_AFTER_MS = 10_000;
     private static final long HARMLESS_PUBLISHING_LAG_MS = 200;
     private static final long HARMLESS_DELIVERY_LAG_MS = 500;
+    /** Readers can make their own lag as long as they like. */
+    private static final long MOST_READERS_LAG_MS = 1_500;
+
     private static final long HOPELESS_PUBLISHING_LAG_MS = 2_000;
     // The log hands over sooner when it can see the cause. This catches an append that was lost in silence.
     private static final long STALL_LIMIT_MS = 5_000;
@@ -89,7 +90,6 @@ final class Worker {
     private final ReplicatedLog log;
     private final ShardContext context;
     private final Intake queue;
-    private final Overdue overdue;
     private final TransferSender outgoing;
     private final LoadMeter meter;
     private final Excess excess;
@@ -117,12 +117,11 @@ final class Worker {
         this.context = context;
 
         tickMs = config.tickMs();
-        overdue = new Overdue(state.logTime);
         queue = new Intake(
                 context.monotonicMs(),
+                state.logTime,
                 state::tracks,
-                !context.directory().overloadedAreas(config.shard()).equals(OverloadedAreas.NONE),
-                overdue);
+                !context.directory().overloadedAreas(config.shard()).equals(OverloadedAreas.NONE));
         outgoing = new TransferSender(config.shard(), state.outbox, context);
         meter = new LoadMeter(context.monotonicMs());
         excess = new Excess(context.monotonicMs(), state.tracks().size() == 0);
@@ -364,6 +363,7 @@ final class Worker {
                 || !held.isEmpty()
                 || !asks.isEmpty()
                 || restored != null
+                || queue.owesUpkeep()
                 || stepper.hasWork()
                 || recovery.wantsRecord()
                 || !recovery.backfill.isEmpty()
@@ -408,7 +408,7 @@ final class Worker {
             return pending.isEmpty();
         }
         return (queue.hasFullStep() && pending.size() < InFlight.MOST_IF_FULL)
-                || (pending.size() < inFlight.most() && !queue.isOverloaded() && !log.areLinksFull());
+                || (pending.size() < inFlight.most() && !queue.isShort() && !log.areLinksFull());
     }
 
     private Stream<Batch> unanswered() {
@@ -440,26 +440,17 @@ final class Worker {
         record.mayAdmit = recovery.mayAdmit(lastRecordAtMs);
         if (record.mayAdmit) {
             asks.offerTo(record);
-            overdue.onStep(clusterTime, lastRecordAtMs);
+            queue.onStepAt(clusterTime, lastRecordAtMs);
         }
-        Budget budget = stepper.composer().pace().next(queue.putsRowsFirst(lastRecordAtMs));
-        stepper.composer()
-                .budget(
-                        queue.losesScans(lastRecordAtMs)
-                                ? budget.losingScans(queue.plan().thinning().closed())
-                                : budget);
+        stepper.composer().budget(queue.budget());
         long bornBefore = stepper.composer().tracksBorn();
         boolean takesRows = lastRecordAtMs >= rowsHeldUntilMs();
-        lastRowsAtMs = takesRows ? lastRecordAtMs : lastRowsAtMs;
         ByteBuffer entry = stepper.step(record, clusterTime, takesRows ? this::takeStep : List::of, earlierIds);
         if (entry == null) {
             return;
         }
         if (pending.isEmpty()) {
             progressAtMs = context.monotonicMs();
-        }
-        if (record.releasesCells && record.hurriesMoves) {
-            queue.onCellsReleased(context.monotonicMs());
         }
         restored = null;
         recovery.onAppend(record);
@@ -471,11 +462,11 @@ final class Worker {
 
         double tookMs = (context.nanoTime().getAsLong() - startNanos) / 1e6;
         if (takesRows) {
+            lastRowsAtMs = context.monotonicMs();
             queue.onStepDone(
-                    restores ? Double.NaN : tookMs,
-                    stepper.composer().pace().upkeepMs(),
-                    commitMs,
+                    stepper.composer().work(),
                     stepper.composer().tracksBorn() - bornBefore,
+                    restores ? Double.NaN : tookMs,
                     context.monotonicMs());
         }
         boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks && log.hasRoom();
@@ -488,12 +479,15 @@ final class Worker {
             return List.of();
         }
         long lagMs = publishingLagMs();
-        boolean isHopeless = lagMs > HOPELESS_PUBLISHING_LAG_MS;
-        queue.allow(room.rows(), log.areLinksFull());
-        queue.setDisksFull(!log.hasRoom());
-        queue.expectDeliveryIn(msToAScreen());
-        List<Slice> slices = queue.takeStep(log.hasRoom() && !isHopeless, commitMs + lagMs, context.monotonicMs());
-        if (queue.isOverloaded() || !queue.isEmpty()) {
+        var ahead = new Intake.Ahead(
+                room.rows(),
+                log.hasRoom() && lagMs <= HOPELESS_PUBLISHING_LAG_MS,
+                log.areLinksFull(),
+                !log.hasRoom(),
+                inFlight.usualMs(),
+                msToAScreen(lagMs));
+        List<Slice> slices = queue.takeStep(ahead, context.monotonicMs());
+        if (queue.isShort() || !queue.isEmpty()) {
             room.onRowsLeftOut(context.monotonicMs());
         }
         excess.onStep(queue.takenRows(), context.directory().readersLagMs(), context.monotonicMs());
@@ -501,16 +495,17 @@ final class Worker {
     }
 
     /** In a large cluster many reports are forwarded, which takes three commits. The last can just miss a round of the views. */
-    private long msToAScreen() {
+    private long msToAScreen(long publishingLagMs) {
         long readersMs = Math.max(
                 context.deliveryLagMs().getAsLong(), context.directory().readersLagMs());
-        int commits = log.areLinksFull() ? 0 : context.directory().canFailAlone(config.shard()) ? 3 : 1;
-        return commits * commitMs + 2 * readersMs;
+        int moreCommits = context.directory().canFailAlone(config.shard()) ? 2 : 1;
+        return moreCommits * inFlight.usualMs()
+                + Math.max(publishingLagMs, Math.min(2 * readersMs, MOST_READERS_LAG_MS));
     }
 
     /** What readers can load counts only in an overload or against an {@link Excess}, so they cannot close a cluster that has room. */
     private long publishingLagMs() {
-        long deliveryMs = queue.isOverloaded() ? context.deliveryLagMs().getAsLong() : 0;
+        long deliveryMs = queue.isShort() ? context.deliveryLagMs().getAsLong() : 0;
         return Math.max(
                 Math.max(
                         context.publishingLagMs().getAsLong(),

@@ -13,8 +13,6 @@ import harborwatch.stream.gateway.Outcome.Refusal;
 import harborwatch.stream.message.Message.Answered;
 import harborwatch.stream.message.Message.Dropped;
 import harborwatch.stream.message.Message.Submit;
-import it.unimi.dsi.fastutil.ints.Int2IntMaps;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,40 +49,12 @@ class RouterTest {
     }
 
     @Test
-    void whatWaitedForAnOverloadedWorkerHasOnlyTheRestOfItsTimeAtTheNext() {
-        nowMs += 1_500;
-        var overloaded = new Thinning(Int2IntMaps.EMPTY_MAP, IntSet.of(7));
-        int[] redirect = {Answered.redirectTo(3)};
-        router.receive(new Answered(
-                sent.getLast().requestId(), 1, 80_000, overloaded, new int[] {1}, redirect, new ObservationIds()));
-        assertThat(sent.getLast().deadline()).isEqualTo(80_500);
-
-        answer(new int[] {0}, Verdict.EXPIRED.code());
-        assertThat(outcome.resultNow().refusals())
-                .as("the caller's own deadline has not passed")
-                .containsExactly(new Refusal(1, Verdict.OVERLOAD, 0));
-    }
-
-    @Test
-    void soHasWhatWaitedLongForOneThatWasCatchingUp() {
-        while (nowMs < 2_200) {
-            nowMs += 200;
-            var _ = router.barrier(sent.getFirst().shard());
-            answer(new int[0]);
-            sent.removeLast();
-        }
-
-        answer(new int[] {1}, Answered.redirectTo(3));
-
-        assertThat(sent.getLast().deadline()).isLessThan(800);
-    }
-
-    @Test
-    void butNotWhatWaitedThroughAPause() {
+    void theNextWorkerIsToldHowLongTheRowsWaitedForTheLast() {
         nowMs += 2_200;
 
         answer(new int[] {1}, Answered.redirectTo(3));
 
+        assertThat(sent.getLast().waitedMs()).isEqualTo(2_200);
         assertThat(sent.getLast().deadline()).isEqualTo(sent.getFirst().deadline());
     }
 

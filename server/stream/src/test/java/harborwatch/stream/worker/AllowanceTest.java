@@ -10,21 +10,22 @@ import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.model.Verdict;
 import harborwatch.stream.admission.Intake;
-import harborwatch.stream.admission.Overdue;
 import harborwatch.stream.message.Message.Submit;
+import harborwatch.tracking.Work;
 import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A worker whose log can take only so many rows a step. */
 class AllowanceTest {
-    private final Intake intake = new Intake(0, TrackRows::new, false, new Overdue(0));
+    private final Intake intake = new Intake(0, 0, TrackRows::new, false);
     private final Map<Verdict, Integer> rowsByVerdict = new EnumMap<>(Verdict.class);
+    private Intake.Ahead ahead = new Intake.Ahead(0, true, false, false, 0, 0);
     private long seq;
 
     @Test
     void aStepSavesNoMoreThanIsAllowedAndTheRestIsRefusedInTime() {
-        intake.allow(10, false);
+        allow(10, false);
         for (long nowMs = 0; nowMs < 10_000; nowMs += 100) {
             add(100, Identity.NONE, nowMs);
             step(nowMs);
@@ -37,7 +38,7 @@ class AllowanceTest {
 
     @Test
     void onFullLinksARowLeavesTimeToCrossThemTwiceMore() {
-        intake.allow(10, true);
+        allow(10, true);
         for (long nowMs = 0; nowMs < 3_000; nowMs += 100) {
             add(100, Identity.NONE, nowMs);
             step(nowMs);
@@ -48,12 +49,16 @@ class AllowanceTest {
 
     @Test
     void distressNeedsNoAllowance() {
-        intake.allow(0, false);
+        allow(0, false);
         add(100, Identity.NONE, 0);
         add(1, Identity.mmsi(970_000_001), 0);
         step(0);
 
         assertThat(rowsByVerdict).isEqualTo(Map.of(Verdict.SAVED, 1));
+    }
+
+    private void allow(int rows, boolean areLinksFull) {
+        ahead = new Intake.Ahead(rows, true, areLinksFull, false, 0, 0);
     }
 
     private void add(int count, long identity, long nowMs) {
@@ -68,8 +73,7 @@ class AllowanceTest {
     }
 
     private void step(long nowMs) {
-        intake.takeStep(true, 0, nowMs)
-                .forEach(slice -> rowsByVerdict.merge(slice.ifNew(), slice.rows(), Integer::sum));
-        intake.onStepDone(1, 0, 0, 0, nowMs);
+        intake.takeStep(ahead, nowMs).forEach(slice -> rowsByVerdict.merge(slice.ifNew(), slice.rows(), Integer::sum));
+        intake.onStepDone(Work.NONE, 0, 1, nowMs);
     }
 }

@@ -123,6 +123,10 @@ public final class LoadRig {
         /** Of those, how many took over 3 s. */
         long savedLate;
 
+        long patienceMs = Long.MAX_VALUE;
+        /** By the worker, when their sender had lost patience. */
+        long refusedUnheard;
+
         public long refusedUnsent;
         public long refusedByWorker;
         long longestWaitMs;
@@ -227,7 +231,7 @@ public final class LoadRig {
             }
         }
 
-        private void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
+        void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
             long sentAtMs = nowMs - waitedMs;
             unansweredSinceMs.add(sentAtMs);
             var _ = router.submit(sender, batch, waitedMs, isResent, deadline).whenComplete((outcome, failure) -> {
@@ -237,6 +241,7 @@ public final class LoadRig {
                 saved += batch.size() - refused;
                 savedLate += nowMs - sentAtMs > 3_000 ? batch.size() - refused : 0;
                 refusedByWorker += refused;
+                refusedUnheard += nowMs - sentAtMs > patienceMs ? refused : 0;
                 onAnswer(sentAtMs);
             });
         }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.admission.Intake;
-import harborwatch.stream.admission.Overdue;
 import harborwatch.stream.worker.LoadRig.Feed;
+import harborwatch.tracking.Work;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -259,11 +259,12 @@ class OverloadTest {
         for (int request = 0; request < 10; request++) {
             sender.send(10_000);
         }
-        sender.submit(first);
+        Feed repeater = rig.feed(100, 0, 1).at(0).sentBy(sender);
+        repeater.submit(first);
         rig.run(3_000);
 
         assertThat(sender.refusedByWorker).isGreaterThan(50_000);
-        assertThat(sender.lastAnswer.refusals()).isEmpty();
+        assertThat(repeater.saved).isEqualTo(100);
     }
 
     /** The first attempt lies in a frozen node. */
@@ -384,12 +385,14 @@ class OverloadTest {
 
     @Test
     void theSuccessorOfAnOverloadedWorkerStartsOverloadedAndCalmsDownByItself() {
-        var intake = new Intake(0, TrackRows::new, true, new Overdue(0));
-        intake.takeStep(true, 0, 300);
-        assertThat(intake.isOverloaded()).isTrue();
+        var intake = new Intake(0, 0, TrackRows::new, true);
+        for (long nowMs = 100; nowMs <= 1_300; nowMs += 100) {
+            assertThat(intake.isShort() || nowMs > 300).isTrue();
+            intake.takeStep(new Intake.Ahead(1, true, false, false, 0, 0), nowMs);
+            intake.onStepDone(Work.NONE, 0, 1, nowMs);
+        }
 
-        intake.takeStep(true, 0, 1_300);
-        assertThat(intake.isOverloaded()).isFalse();
+        assertThat(intake.isShort()).isFalse();
     }
 
     private static void warmUp(LoadRig rig, long forMs) {

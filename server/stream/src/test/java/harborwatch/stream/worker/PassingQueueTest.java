@@ -32,7 +32,6 @@ class PassingQueueTest {
     }
 
     @Test
-    @KnownBug("spare-shards-are-late")
     void itsWaitsLeaveTimeForASlowWayToTheScreens() {
         rig.shard.deliveryLagMs = 900;
 
@@ -50,7 +49,6 @@ class PassingQueueTest {
     }
 
     @Test
-    @KnownBug("sudden-crowd-is-refused")
     void aCrowdThatANewWorkerTakesWholeIsAlsoTakenByOneThatHasAFewShips() {
         rig.feed(10, 100, 1);
         rig.run(20_000);

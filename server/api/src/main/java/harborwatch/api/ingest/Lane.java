@@ -1,0 +1,35 @@
+package harborwatch.api.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Each of a sender's lanes has a queue, a window and a share of memory of its own, so that its flood holds up none of the others. */
+enum Lane {
+    LIVE,
+    /** A feed's flush, and what was refused and comes again. Workers refuse these first, so they must not keep live reports from them. */
+    BACKLOG,
+    /** Refusing these would settle nothing. */
+    REPEATS,
+    DISTRESS;
+
+    // Between these, a body is most likely resent after a timeout.
+    private static final long LIVE_FOR_MS = 1_400;
+    static final int OLD_AFTER_S = 3;
+
+    private static final int GLANCED_BYTES = 160;
+    private static final Pattern TIME = Pattern.compile("\"time\"\\s*:\\s*(\\d{13})");
+
+    /** By the first time in a body of JSON. A wrong guess changes only whom the body waits with. */
+    static Lane byAge(byte[] beginning, long nowMs) {
+        Matcher time = TIME.matcher(new String(beginning, 0, Math.min(beginning.length, GLANCED_BYTES), ISO_8859_1));
+        long ageMs = time.find() ? nowMs - Long.parseLong(time.group(1)) : 0;
+        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < 1_000 * OLD_AFTER_S ? REPEATS : BACKLOG;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It only tells them apart.
+    long of(int sender) {
+        return (long) sender << 2 | ordinal();
+    }
+}
