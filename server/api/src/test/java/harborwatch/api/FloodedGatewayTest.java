@@ -76,15 +76,14 @@ class FloodedGatewayTest {
             var held = new CompletableFuture<Outcome>();
             server.workers = rows ->
                     rows.sensor[0].equals("flush") ? held : CompletableFuture.completedFuture(new Outcome(List.of()));
-            String backlog = dated(lines("flush", 0, 3_000), System.currentTimeMillis() - 20_000);
+            String backlog = dated(lines("flush", 0, 3_000), TestServer.LINES_TIME - 20_000);
             var refusals = new LinkedBlockingQueue<HttpResponse<String>>();
             for (int body = 0; body < 200; body++) {
                 var _ = server.sendAsync(server.post(PATH, ADMIN, backlog)).thenAccept(refusals::add);
             }
             var first = new ArrayList<>(List.of(refusals.take()));
 
-            // It is dated ahead, so that it is still live on a slow machine.
-            String live = dated(lines("live", 0, 3_000), System.currentTimeMillis() + 4_000);
+            String live = lines("live", 0, 3_000);
             assertThat(server.send(server.post(PATH, ADMIN, live)).body()).startsWith("{\"saved\":3000,");
 
             while (first.size() < 100) {

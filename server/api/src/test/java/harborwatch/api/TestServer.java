@@ -25,6 +25,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The real server on a free port, with workers that the test plays. */
 public final class TestServer implements AutoCloseable {
+    static final long LINES_TIME = 1_799_100_903_120L;
     public volatile Optional<String> whyNotReady = Optional.of("no shard has a worker");
 
     public static final String ADMIN = Tokens.mint();
@@ -85,6 +87,7 @@ public final class TestServer implements AutoCloseable {
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         IngestEndpoints.Bearings.NONE,
                         limits,
+                        () -> Instant.ofEpochMilli(LINES_TIME),
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, InstantSource.system(), () -> node.knowsTime),
@@ -138,8 +141,8 @@ public final class TestServer implements AutoCloseable {
     }
 
     static String line(String sensor, int seq) {
-        return "{\"sensor\":\"%s\",\"seq\":%d,\"time\":1799100903120,\"lat\":39.1,\"lon\":23.2}\n"
-                .formatted(sensor, seq);
+        return "{\"sensor\":\"%s\",\"seq\":%d,\"time\":%d,\"lat\":39.1,\"lon\":23.2}\n"
+                .formatted(sensor, seq, LINES_TIME);
     }
 
     @Override

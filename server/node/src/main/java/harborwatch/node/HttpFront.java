@@ -210,6 +210,7 @@ final class HttpFront implements AutoCloseable {
                         ledger,
                         bearings,
                         limits,
+                        clock,
                         metrics),
                 bearings,
                 new LatePositionEndpoint(

@@ -36,6 +36,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final String TURN_AT_MS = "turnAtMs";
 
     private final Workers workers;
+    private final InstantSource clock;
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
     private final IntSupplier areasWorthNaming;
     private final SensorLedger sensors;
@@ -109,8 +111,10 @@ public final class IngestEndpoints implements Endpoints {
             SensorLedger sensors,
             Bearings bearings,
             Limits limits,
+            InstantSource clock,
             PrometheusRegistry registry) {
         this.workers = workers;
+        this.clock = clock;
         this.savedAmong = savedAmong;
         this.areasWorthNaming = areasWorthNaming;
         windows = new Windows(limits.firstWindowBytes(), AwakeTime.ofProcess()::nowMs);
@@ -160,8 +164,8 @@ public final class IngestEndpoints implements Endpoints {
         return type != null && type.startsWith(ObservationFormat.BINARY_TYPE);
     }
 
-    private static Lane laneOf(RoutingContext request, byte[] beginning) {
-        return isResent(request) ? Lane.REPEATS : Lane.byAge(beginning, System.currentTimeMillis());
+    private Lane laneOf(RoutingContext request, byte[] beginning) {
+        return isResent(request) ? Lane.REPEATS : Lane.byAge(beginning, clock.millis());
     }
 
     private static boolean isResent(RoutingContext request) {

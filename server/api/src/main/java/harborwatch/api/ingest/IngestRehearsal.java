@@ -83,6 +83,7 @@ public final class IngestRehearsal {
                 new SensorLedger(limits.sensors(), InstantSource.system()),
                 IngestEndpoints.Bearings.NONE,
                 limits,
+                InstantSource.system(),
                 metrics);
         var alone = new Alone();
         return ApiServer.start(
