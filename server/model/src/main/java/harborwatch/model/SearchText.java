@@ -37,6 +37,10 @@ public final class SearchText {
     /** The IMO number that it could be, or 0. */
     private final int imo;
 
+    // Most texts cannot be part of any id, or of any packed identity, which then need not be spelled.
+    private final boolean mayBeInId;
+    private final boolean mayBeInPackedIdentity;
+
     public SearchText(String text) {
         typed = text.strip();
         wanted = plain(text).strip();
@@ -47,19 +51,18 @@ public final class SearchText {
         imo = typed.matches("(?i)(imo[ :.]*(no[ :.]*)?)?\\d{7}")
                 ? Integer.parseInt(typed.substring(typed.length() - 7))
                 : 0;
+        mayBeInId = wanted.matches("\\p{XDigit}+");
+        mayBeInPackedIdentity = code.matches("(?iu)[\\p{XDigit}msio:]+");
     }
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
-        Match best = match(rows.id(row), Identity.text(rows.identity(row), rows.identityText(row)));
+        long key = rows.identity(row);
+        Match best = match(rows.id(row), mayBeInPackedIdentity || Identity.needsText(key) ? Identity.text(key, rows.identityText(row)) : null);
         return name == null ? best : best.or(match(name));
     }
 
     public Match match(long track, @Nullable String identity) {
-        // Most ids hold any few digits somewhere, which would bury the other matches.
-        String id = TrackRows.idText(track);
-        Match best = match(id, wanted) == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted))
-                ? Match.NONE
-                : match(id, wanted);
+        Match best = mayBeInId ? matchId(TrackRows.idText(track)) : Match.NONE;
         if (identity != null) {
             String whole = plain(identity);
             best = best.or(match(whole, code)).or(match(whole.substring(whole.indexOf(':') + 1), code));
@@ -84,6 +87,12 @@ public final class SearchText {
     /** The track that the text could name in full. */
     public OptionalLong asTrackId() {
         return wanted.matches("\\p{XDigit}{1,16}") ? OptionalLong.of(TrackRows.parseId(wanted)) : OptionalLong.empty();
+    }
+
+    /** Most ids hold any few digits somewhere, which would bury the other matches. */
+    private Match matchId(String id) {
+        Match match = match(id, wanted);
+        return match == Match.PART && !(wanted.length() >= LABEL_DIGITS && id.endsWith(wanted)) ? Match.NONE : match;
     }
 
     private Match match(@Nullable String text) {

@@ -1,5 +1,6 @@
 package harborwatch.picture;
 
+import harborwatch.picture.follow.SharedSnapshots;
 import com.google.common.primitives.Longs;
 import harborwatch.model.Bbox;
 import harborwatch.picture.follow.Feeds;
@@ -49,13 +50,14 @@ public final class Picture implements CommitListener {
         updateFeeds = new Feeds(new Loop(context, updatesThread), news);
         viewFeeds = new Feeds(new Loop(context, viewsThread), news);
         updates = new UpdateStreams(updateFeeds);
-        views = new Views(viewFeeds);
-        var relay = new Relay(updateFeeds, viewFeeds);
+        var snapshots = new SharedSnapshots(updateFeeds.loop());
+        views = new Views(viewFeeds, snapshots);
+        var relay = new Relay(updateFeeds, viewFeeds, snapshots);
         updateFeeds.loop().setWork(() -> {
             relay.poll();
             updates.poll();
             updateFeeds.poll();
-            return relay.isIdle() && updates.isIdle() ? Loop.Need.NOTHING : Loop.Need.EACH_COMMIT;
+            return snapshots.poll() && relay.isIdle() && updates.isIdle() ? Loop.Need.NOTHING : Loop.Need.EACH_COMMIT;
         });
         viewFeeds.loop().setWork(() -> {
             views.poll();

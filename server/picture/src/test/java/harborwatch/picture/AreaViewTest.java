@@ -1,5 +1,6 @@
 package harborwatch.picture;
 
+import java.util.concurrent.CompletableFuture;
 import static harborwatch.picture.World.LAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +111,51 @@ class AreaViewTest {
         }
 
         assertThat(cluster.await(cluster.node(4).picture.fate(id)).last()).isEqualTo(statusOf(id));
+    }
+
+    @Test
+    void aFloodOfSearchesTakesFewSnapshotsOfALargeShard() {
+        cluster = new FakeCluster(1, 1);
+        cluster.world.tracksPerShard = 50_000;
+        cluster.run(25);
+        cluster.world.isStill = true;
+        var searches = new ArrayList<CompletableFuture<TrackList>>();
+
+        for (int search = 0; search < 25; search++) {
+            searches.add(cluster.node(1 + search % 4).picture.matching("240001" + search, 3));
+            cluster.run(20);
+        }
+
+        assertThat(searches).allMatch(search -> cluster.await(search).size() == 3);
+        assertThat(cluster.node(1).snapshotsExamined).isLessThan(15);
+    }
+
+    @Test
+    void searchesThatAreDroppedBeforeTheirTurnCostNothing() {
+        cluster.settle();
+        var typed = new ArrayList<CompletableFuture<TrackList>>();
+        for (int key = 0; key < 20; key++) {
+            typed.add(cluster.node(4).picture.matching("no such ship " + key, 3));
+        }
+        cluster.run(1);
+
+        typed.subList(0, 19).forEach(search -> search.cancel(false));
+
+        assertThat(cluster.await(typed.getLast()).missingShards()).isEmpty();
+        assertThat(cluster.node(4).barriers).hasSizeLessThan(10 * SHARDS);
+    }
+
+    @Test
+    void aSearchFindsEveryTrackThoughTheyChangeShardsMeanwhile() {
+        cluster.world.isCalm = true;
+        cluster.world.tracksPerShard = 2;
+        cluster.run(500);
+        TrackRows rows = cluster.world.newest.rows().copy();
+        for (int search = 0; search < 200; search++) {
+            int row = search % rows.size();
+            TrackList found = cluster.await(cluster.node(4).picture.matching("mmsi:" + (240_000_000 + rows.id(row)), 1));
+            assertThat(found.size()).isEqualTo(rows.isOnScreen(row) ? 1 : 0);
+        }
     }
 
     private Status statusOf(long id) {

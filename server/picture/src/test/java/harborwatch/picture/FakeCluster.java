@@ -169,6 +169,7 @@ final class FakeCluster implements Directory {
         final Set<Integer> askedAbout = new HashSet<>();
         final List<Integer> barriers = new ArrayList<>();
         long answeredBytes;
+        int snapshotsExamined;
         /** Whether its replicas say that their commits are on their way. */
         boolean isFed;
 
@@ -227,6 +228,7 @@ final class FakeCluster implements Directory {
 
         @Override
         public <T> CompletableFuture<T> examine(int shard, Function<ShardSnapshot, T> work) {
+            snapshotsExamined++;
             return snapshot(shard)
                     .thenApplyAsync(work, snapshotTakesMs == 0 ? Runnable::run : task -> after(snapshotTakesMs, task));
         }

@@ -24,9 +24,11 @@ public final class Relay {
     private final Loop loop;
     private final Feeds feeds;
     private final Feeds viewFeeds;
+    private final SharedSnapshots snapshots;
     private final List<Waiting> waiting = new ArrayList<>();
 
-    public Relay(Feeds feeds, Feeds viewFeeds) {
+    public Relay(Feeds feeds, Feeds viewFeeds, SharedSnapshots snapshots) {
+        this.snapshots = snapshots;
         loop = feeds.loop();
         this.feeds = feeds;
         this.viewFeeds = viewFeeds;
@@ -55,7 +57,7 @@ public final class Relay {
                         .exceptionally(Relay::cutOrRethrow)
                         .thenApply(Page::encode);
             case SNAPSHOT ->
-                local.examine(question.shard(), snapshot -> {
+                snapshots.examine(question.shard(), snapshot -> {
                     var out = new ByteWriter();
                     (question.area() == null ? snapshot : question.area().partOf(snapshot)).write(out);
                     return out.view();

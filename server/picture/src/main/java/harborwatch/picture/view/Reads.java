@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import java.util.stream.Stream;
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
@@ -30,6 +31,8 @@ public final class Reads {
     private static final int MOST_TRACKS_IN_A_FATE = 8;
 
     private static final int MOST_ENQUIRIES = 3;
+    /** Each has every worker look at all its tracks. The rest wait here, where those that a later key has replaced are dropped. */
+    private static final int SEARCHES_AT_ONCE = 2;
     /** One long turn is a pause of the process. */
     private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -70,10 +73,10 @@ public final class Reads {
 
     private long nextTurnNanos;
 
-    Reads(TileTable table, Mirror mirror) {
+    Reads(TileTable table, Mirror mirror, Locator locator) {
         this.table = table;
         this.mirror = mirror;
-        locator = new Locator(mirror.feeds().loop().context());
+        this.locator = locator;
         nextTurnNanos = nanos() - TURN_NANOS;
     }
 
@@ -134,7 +137,9 @@ public final class Reads {
 
     void poll(long nowMs) {
         enquiries.removeIf(enquiry -> enquiry.result.isDone());
-        List<Enquiry> over = enquiries.stream()
+        List<Enquiry> over = Stream.concat(
+                        enquiries.stream().filter(enquiry -> !enquiry.whereabouts.needsATurn(nowMs)),
+                        enquiries.stream().filter(enquiry -> enquiry.whereabouts.needsATurn(nowMs)).limit(SEARCHES_AT_ONCE))
                 .filter(enquiry -> enquiry.whereabouts.poll(nowMs))
                 .toList();
         enquiries.removeAll(over);

@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import harborwatch.picture.follow.SharedSnapshots;
 import harborwatch.model.Bbox;
 import harborwatch.model.Cells;
 import harborwatch.model.OverloadedAreas;
@@ -39,11 +40,11 @@ public final class Views {
     private final Map<OverloadedArea, Bbox> overloaded = new LinkedHashMap<>();
     private long overloadedAtMs;
 
-    public Views(Feeds feeds) {
+    public Views(Feeds feeds, SharedSnapshots snapshots) {
         this.feeds = feeds;
         table = new TileTable(feeds.loop().context().names());
         mirror = new Mirror(feeds, table);
-        reads = new Reads(table, mirror);
+        reads = new Reads(table, mirror, new Locator(feeds, snapshots));
         json = new JsonView(table);
         binary = new BinaryView(table);
         staleAreas = new StaleAreas(table, feeds.loop());

@@ -1,5 +1,7 @@
 package harborwatch.picture.view;
 
+import java.util.Map;
+import java.util.HashMap;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.view.Locator.Hit;
 import harborwatch.picture.view.Locator.Sought;
@@ -16,23 +18,31 @@ final class Whereabouts {
     /** Longer than an election. */
     private static final long PATIENCE_MS = 2_000;
 
+    private static final long TURN_MS = 300;
     private static final long RETRY_MS = 25;
 
     private final Loop loop;
     private final Locator locator;
     private final Sought sought;
     private final List<Hit> hits = new ArrayList<>();
+    private final Map<Integer, Long> answeredAt = new HashMap<>();
     private final Set<Integer> silent = new TreeSet<>();
     private final Set<Integer> awaited = new TreeSet<>();
     private final Set<Integer> failed = new TreeSet<>();
     private long retryAtMs = Long.MIN_VALUE;
     private int round;
+    private long turnEndsAtMs;
     private long roundEndsAtMs;
 
     Whereabouts(Loop loop, Locator locator, Sought sought) {
         this.loop = loop;
         this.locator = locator;
         this.sought = sought;
+    }
+
+    /** Whether the workers are likely to be searching for it, or have yet to. After a while it only waits for a shard that is down. */
+    boolean needsATurn(long nowMs) {
+        return !sought.text().isEmpty() && (round == 0 || nowMs < turnEndsAtMs);
     }
 
     /** Returns true when it is over. */
@@ -54,6 +64,7 @@ final class Whereabouts {
         if (round == ROUNDS) {
             return true;
         }
+        turnEndsAtMs = round == 0 ? nowMs + TURN_MS : turnEndsAtMs;
         round++;
         roundEndsAtMs = nowMs + PATIENCE_MS;
         IntStream.range(0, loop.context().directory().shardCount())
@@ -88,9 +99,10 @@ final class Whereabouts {
     private void ask(int shard) {
         awaited.add(shard);
         loop.when(
-                locator.ask(shard, sought),
+                locator.ask(shard, sought, answeredAt.getOrDefault(shard, 0L)),
                 found -> {
-                    hits.addAll(found);
+                    hits.addAll(found.hits());
+                    answeredAt.put(shard, found.sequence());
                     awaited.remove(shard);
                 },
                 _ -> failed.add(shard));
