@@ -10,8 +10,8 @@ import java.util.ArrayList;
 
 /** A binary view of a box, as the console asks for it. */
 record ViewSource(Bbox box, ViewListener listener) implements Follower.Source {
-    /** Three of a busy node's frames. */
-    static final Duration PATIENCE = Duration.ofMillis(750);
+    /** Two of a busy node's frames. By then the cluster itself takes a node for frozen. */
+    static final Duration PATIENCE = Duration.ofMillis(500);
 
     @Override
     public String path() {

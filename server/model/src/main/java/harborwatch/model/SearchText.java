@@ -57,7 +57,9 @@ public final class SearchText {
 
     public Match match(TrackRows rows, int row, @Nullable Name name) {
         long key = rows.identity(row);
-        Match best = match(rows.id(row), mayBeInPackedIdentity || Identity.needsText(key) ? Identity.text(key, rows.identityText(row)) : null);
+        Match best = match(
+                rows.id(row),
+                mayBeInPackedIdentity || Identity.needsText(key) ? Identity.text(key, rows.identityText(row)) : null);
         return name == null ? best : best.or(match(name));
     }
 

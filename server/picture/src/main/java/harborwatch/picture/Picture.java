@@ -1,12 +1,12 @@
 package harborwatch.picture;
 
-import harborwatch.picture.follow.SharedSnapshots;
 import com.google.common.primitives.Longs;
 import harborwatch.model.Bbox;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.follow.NewsUnderWay;
 import harborwatch.picture.follow.Relay;
+import harborwatch.picture.follow.SharedSnapshots;
 import harborwatch.picture.port.Delivery;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.PictureException;

@@ -1,6 +1,5 @@
 package harborwatch.picture;
 
-import java.util.concurrent.CompletableFuture;
 import static harborwatch.picture.World.LAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,7 +153,8 @@ class AreaViewTest {
         TrackRows rows = cluster.world.newest.rows().copy();
         for (int search = 0; search < 200; search++) {
             int row = search % rows.size();
-            TrackList found = cluster.await(cluster.node(4).picture.matching("mmsi:" + (240_000_000 + rows.id(row)), 1));
+            TrackList found =
+                    cluster.await(cluster.node(4).picture.matching("mmsi:" + (240_000_000 + rows.id(row)), 1));
             assertThat(found.size()).isEqualTo(rows.isOnScreen(row) ? 1 : 0);
         }
     }

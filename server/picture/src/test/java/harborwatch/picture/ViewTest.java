@@ -93,6 +93,22 @@ class ViewTest {
     }
 
     @Test
+    void aQuietScreenAmongManyHearsFromItsNodeEveryQuarterOfASecond() {
+        cluster.settle();
+        var query = new ViewQuery(new Bbox(0, 0, 1, 1), false, true);
+        List<Screen> screens = Stream.generate(() -> new Screen(cluster.node(1), query))
+                .limit(875)
+                .toList();
+        cluster.run(2_000);
+
+        for (int quarter = 0; quarter < 20; quarter++) {
+            int before = screens.getFirst().connection.writes;
+            cluster.run(250);
+            assertThat(screens.getFirst().connection.writes).isGreaterThan(before);
+        }
+    }
+
+    @Test
     void aBoxMayCrossTheAntimeridian() {
         cluster.world.centreLon = 1_799_900_000;
         cluster.world.tracksPerShard = 60;

@@ -17,6 +17,8 @@ final class Frame {
     final long stamp;
     /** By the wall clock. */
     final long now;
+    /** See {@link FramePace#signOfLifeMs}. */
+    final long signOfLifeMs;
 
     private final Map<OverloadedArea, Bbox> overloaded;
     private final ViewFormat binary;
@@ -25,7 +27,8 @@ final class Frame {
     private final SlotSet slots = new SlotSet();
     private int[] scratch = IntArrays.EMPTY_ARRAY;
 
-    Frame(TileTable table, Map<OverloadedArea, Bbox> overloaded, long now) {
+    Frame(TileTable table, Map<OverloadedArea, Bbox> overloaded, long now, long signOfLifeMs) {
+        this.signOfLifeMs = signOfLifeMs;
         this.overloaded = overloaded;
         this.now = now;
         binary = new BinaryView(table);

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 final class FramePace {
     private static final long BEAT_MS = 25;
     private static final long LONGEST_MS = 250;
+    private static final long SIGN_OF_LIFE_MS = 200;
     /** The nodes' clocks differ a little. */
     private static final long EARLY_MS = 5;
     /** How long after its beat a frame waits for a shard's commit. */
@@ -89,6 +90,11 @@ final class FramePace {
         // A frame that came after the next beat has not got that beat's commits.
         boolean wasInTime = clusterTimeMs >= beatMs && clusterTimeMs < beatMs + BEAT_MS + PATIENCE_MS;
         beatMs = (wasInTime ? beatMs : Math.floorDiv(clusterTimeMs, BEAT_MS) * BEAT_MS) + intervalMs();
+    }
+
+    /** A screen that has had nothing for so long gets a frame now, even an empty one. It is then never left waiting for over 250 ms. */
+    long signOfLifeMs() {
+        return Math.min(SIGN_OF_LIFE_MS, LONGEST_MS - intervalMs());
     }
 
     private long intervalMs() {

@@ -1,29 +1,29 @@
 package harborwatch.picture.view;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.Set;
-import harborwatch.stream.commit.Arrival;
-import harborwatch.stream.commit.Commit;
-import harborwatch.picture.follow.Tail;
-import harborwatch.picture.follow.Feeds;
-import harborwatch.picture.follow.SharedSnapshots;
 import com.google.common.collect.Comparators;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.SearchText;
 import harborwatch.model.SearchText.Match;
 import harborwatch.model.TrackRows;
+import harborwatch.picture.follow.Feeds;
+import harborwatch.picture.follow.SharedSnapshots;
+import harborwatch.picture.follow.Tail;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.PictureException;
+import harborwatch.stream.commit.Arrival;
+import harborwatch.stream.commit.Commit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the shards which of them have some tracks, so that a read of a few need not mirror the world. The answer only
@@ -64,7 +64,10 @@ final class Locator {
     CompletableFuture<Answer> ask(int shard, Sought sought, long after) {
         return context.barrier().apply(shard).thenCompose(sequence -> {
             var out = new ByteWriter().putByte(VERSION).putVarint(shard).putVarint(sequence);
-            out.putString(sought.text).putLong(sought.track).putVarint(sought.limit).putVarint(after);
+            out.putString(sought.text)
+                    .putLong(sought.track)
+                    .putVarint(sought.limit)
+                    .putVarint(after);
             return context.peers()
                     .request(context.directory().leader(shard).node(), CHANNEL, out.view(), TIMEOUT_MS)
                     .thenApply(answer -> new Answer(sequence, decode(answer)));
@@ -77,8 +80,10 @@ final class Locator {
         long sequence = in.getVarint();
         var sought = new Sought(in.getString(), in.getLong(), in.getVarintAsInt());
         long after = in.remaining() > 0 ? in.getVarint() : 0;
-        return CompletableFuture.supplyAsync(() -> after == 0 ? null : amongArrivals(shard, after, sequence, sought), feeds.loop()::post)
-                .thenCompose(hits -> hits == null ? amongAll(shard, sequence, sought) : CompletableFuture.completedFuture(hits))
+        return CompletableFuture.supplyAsync(
+                        () -> after == 0 ? null : amongArrivals(shard, after, sequence, sought), feeds.loop()::post)
+                .thenCompose(hits ->
+                        hits == null ? amongAll(shard, sequence, sought) : CompletableFuture.completedFuture(hits))
                 .thenApply(Locator::encode);
     }
 
@@ -106,7 +111,8 @@ final class Locator {
                 throw PictureException.unconfirmed(List.of(shard));
             }
             var hits = new ArrayList<>(hitsAmong(snapshot.tracks(), _ -> true, shard, sought));
-            snapshot.inTransit().forEach(transfer -> hits.addAll(hitsAmong(transfer.tracks(), _ -> true, shard, sought)));
+            snapshot.inTransit()
+                    .forEach(transfer -> hits.addAll(hitsAmong(transfer.tracks(), _ -> true, shard, sought)));
             return hits;
         });
     }

@@ -1,6 +1,5 @@
 package harborwatch.picture.view;
 
-import java.util.stream.Stream;
 import harborwatch.model.Bbox;
 import harborwatch.model.Name;
 import harborwatch.model.TrackRows;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One-off reads of the table. Each waits until its {@link Scope} is confirmed, so none is older than anything seen. They
@@ -139,7 +139,9 @@ public final class Reads {
         enquiries.removeIf(enquiry -> enquiry.result.isDone());
         List<Enquiry> over = Stream.concat(
                         enquiries.stream().filter(enquiry -> !enquiry.whereabouts.needsATurn(nowMs)),
-                        enquiries.stream().filter(enquiry -> enquiry.whereabouts.needsATurn(nowMs)).limit(SEARCHES_AT_ONCE))
+                        enquiries.stream()
+                                .filter(enquiry -> enquiry.whereabouts.needsATurn(nowMs))
+                                .limit(SEARCHES_AT_ONCE))
                 .filter(enquiry -> enquiry.whereabouts.poll(nowMs))
                 .toList();
         enquiries.removeAll(over);

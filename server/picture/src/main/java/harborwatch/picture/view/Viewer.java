@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Viewer {
     private static final int LARGE_VIEW_TRACKS = 10_000;
     private static final long MAX_UNSENT_BYTES = 64 << 10;
-    /** A frame goes out this often even if it is empty. */
-    private static final long SIGN_OF_LIFE_MS = 200;
     /** A smaller section is cheaper to copy than to send as a piece of its own. */
     private static final int LEAST_SHARED_BYTES = 1 << 10;
 
@@ -119,7 +117,7 @@ final class Viewer {
             return;
         }
         List<byte[]> pieces = hasStarted() && isDue ? changes(frame) : new ArrayList<>();
-        boolean isSilent = mirror.feeds().loop().nowMs() - sentAtMs >= SIGN_OF_LIFE_MS;
+        boolean isSilent = mirror.feeds().loop().nowMs() - sentAtMs >= frame.signOfLifeMs;
         if (!pieces.isEmpty() || format.size() > 0 || (isSilent && (hasStarted() || query.binary()))) {
             send(pieces, hasStarted() ? State.CHANGES : State.WAITING, frame);
         }

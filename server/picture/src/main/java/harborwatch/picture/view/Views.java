@@ -1,12 +1,12 @@
 package harborwatch.picture.view;
 
-import harborwatch.picture.follow.SharedSnapshots;
 import harborwatch.model.Bbox;
 import harborwatch.model.Cells;
 import harborwatch.model.OverloadedAreas;
 import harborwatch.model.Thinning;
 import harborwatch.picture.follow.Feeds;
 import harborwatch.picture.follow.Loop;
+import harborwatch.picture.follow.SharedSnapshots;
 import harborwatch.picture.port.PictureContext;
 import harborwatch.picture.port.Subscriber;
 import harborwatch.picture.view.ViewFormat.OverloadedArea;
@@ -158,7 +158,7 @@ public final class Views {
                 areas.closed().forEach(area -> noteOverloaded(area, true));
             }
         }
-        return new Frame(table, overloaded, now);
+        return new Frame(table, overloaded, now, pace.signOfLifeMs());
     }
 
     private void noteOverloaded(int area, boolean isClosed) {

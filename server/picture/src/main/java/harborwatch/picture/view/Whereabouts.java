@@ -1,12 +1,12 @@
 package harborwatch.picture.view;
 
-import java.util.Map;
-import java.util.HashMap;
 import harborwatch.picture.follow.Loop;
 import harborwatch.picture.view.Locator.Hit;
 import harborwatch.picture.view.Locator.Sought;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
