@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { text } from 'node:stream/consumers';
 import { beforeAll, expect, test } from 'vitest';
-import { Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
+import { click, Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
 import { circle, saveZones } from '../rig/zones';
 
 const desk = new Desk(1);
@@ -69,4 +69,6 @@ test("demo replays an incident with its names and zones, and says EXERCISE throu
   expect(await levelOf(page)()).toBe('live');
   expect(await textOf(page, '.exercise')()).toContain('EXERCISE');
   expect(await page.title()).toMatch(/^EXERCISE/);
+  await click(page, 'Areas');
+  await soon(textOf(page, '.areas > ul')).toContain('Wreck');
 }, 240_000);

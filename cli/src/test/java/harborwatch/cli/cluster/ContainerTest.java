@@ -159,6 +159,8 @@ final class ContainerTest {
     private void startNginx() throws IOException {
         String site = Files.readString(PACKAGING.resolve("nginx.conf"))
                 .replaceAll("server \\w+:840(\\d)", "server 127.0.0.1$1:" + (basePort + 1))
+                // As a proxy does that names the client's host only in X-Forwarded-Host.
+                .replace("proxy_set_header Host $http_host;", "")
                 .replace("listen 443", "listen 127.0.0.1:" + (basePort + 9))
                 .replace("/etc/harbor-watch", root + "/etc/harbor-watch");
         String scratch = List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi").stream()

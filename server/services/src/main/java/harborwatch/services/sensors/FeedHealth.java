@@ -28,7 +28,7 @@ public record FeedHealth(
             @Nullable Long faultMs) {}
 
     /** A missing feed or a failing source, with the sensors whose reports it has carried. */
-    record Trouble(String name, String words, long forMs, List<String> sensors) {}
+    record Trouble(String name, String state, long forMs, List<String> sensors) {}
 
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public boolean isMissing() {
@@ -48,13 +48,12 @@ public record FeedHealth(
                     .flatMap(one -> one.sensors.stream())
                     .distinct()
                     .toList();
-            return List.of(new Trouble(feed, feed + " has stopped, or cannot reach the cluster.", silentMs, all));
+            return List.of(new Trouble(feed, "missing: stopped, or cut off from the cluster", silentMs, all));
         }
         return sources.stream()
                 .<Trouble>mapMulti((one, troubles) -> {
                     if (one.fault != null && one.faultMs != null) {
-                        String words = "The source %s of %s is %s.".formatted(one.source, feed, one.fault);
-                        troubles.accept(new Trouble(feed + " " + one.source, words, one.faultMs, one.sensors));
+                        troubles.accept(new Trouble(feed + " " + one.source, one.fault, one.faultMs, one.sensors));
                     }
                 })
                 .toList();

@@ -58,7 +58,8 @@ public final class SensorAlarm {
             silenced.forEach(lastHeard::remove);
             String name = trouble.sensors().size() == 1 && silenced.size() == 1 ? silenced.getFirst() : trouble.name();
             lastHeard.put(name, nowMs - trouble.forMs());
-            reasons.put(name, trouble.words());
+            reasons.put(
+                    name, "%s is %s.".formatted(name.equals(trouble.name()) ? "It" : trouble.name(), trouble.state()));
         }
         lastHeard.values().removeIf(heardMs -> nowMs - heardMs <= DEAD_AFTER_MS);
         var _ = desk.submit(List.of(new DeadSensors(lastHeard, reasons)));
