@@ -17,6 +17,11 @@ import harborwatch.model.Verdict;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.testing.KnownBug;
+import harborwatch.checker.fault.Cores;
+import harborwatch.checker.fault.Installer;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,7 +40,7 @@ class FaultSuiteTest {
     @Test
     @KnownBug("c7-slow-after-power-cut")
     void serviceReturnsWithinThreeSecondsOfAPowerCut(@TempDir Path folder) throws Exception {
-        long stallMs = play(new FaultsCommand(), FaultCase.REBOOT_ALL, Format.BINARY, folder, new StringBuilder())
+        long stallMs = play(new OneCoreAfterRestart(), FaultCase.REBOOT_ALL, Format.BINARY, folder, new StringBuilder())
                 .stallMs();
 
         assertThat(stallMs).isLessThan(3_000);
@@ -55,11 +60,44 @@ class FaultSuiteTest {
     }
 
     private static FaultSuite.Outcome play(
-            FaultsCommand command, FaultCase faultCase, Format format, Path folder, StringBuilder diary)
+            Installer command, FaultCase faultCase, Format format, Path folder, StringBuilder diary)
             throws Exception {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
         var plan = new Plan(List.of(coast), audience, false, ReadBack.USUAL_LIMIT, 3, 2, 0, 0, FreePorts.base());
         return new FaultSuite(plan, command, line -> diary.append(line).append('\n')).run(faultCase, folder);
+    }
+
+    /** A start is as slow as the machine is small. With many fast cores for each node it can take under 3 s. */
+    private static final class OneCoreAfterRestart implements Installer {
+        private final FaultsCommand usual = new FaultsCommand();
+        private final List<Path> started = new ArrayList<>();
+
+        @Override
+        public List<String> nodeCommand(Path nodeFile) throws IOException {
+            var command = new ArrayList<>(usual.nodeCommand(nodeFile));
+            if (started.contains(nodeFile)) {
+                List<Integer> cores = Cores.allowed();
+                int core = cores.get(started.indexOf(nodeFile) % cores.size());
+                command.addAll(0, List.of("taskset", "--cpu-list", String.valueOf(core)));
+            }
+            started.add(nodeFile);
+            return command;
+        }
+
+        @Override
+        public List<URI> install(Path folder, List<String> hosts, int basePort) throws IOException {
+            return usual.install(folder, hosts, basePort);
+        }
+
+        @Override
+        public Path volatileFolder(Path nodeFile) throws IOException {
+            return usual.volatileFolder(nodeFile);
+        }
+
+        @Override
+        public List<String> earlierNodeCommand(Path nodeFile) {
+            return usual.earlierNodeCommand(nodeFile);
+        }
     }
 }
