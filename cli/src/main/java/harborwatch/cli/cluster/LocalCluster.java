@@ -40,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
         startAll(_ -> List.of());
     }
 
+    /** A node that is given options gets none of those for a crowded machine. */
     void startAll(IntFunction<List<String>> jvmOptions) throws IOException {
         for (int node : folder.nodes()) {
             NodeConfig.Listen listen = folder.config(node).listen();
@@ -59,8 +60,10 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster is stopping");
         }
         Path log = folder.path().resolve("node-" + node + ".log");
-        List<String> command = NodeProcess.command(folder.nodeFile(node));
-        command.addAll(1, jvmOptions);
+        Path file = folder.nodeFile(node);
+        List<String> command = jvmOptions.isEmpty()
+                ? NodeProcess.command(file)
+                : NodeProcess.commandLine(jvmOptions, List.of("node", file.toString()));
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()))

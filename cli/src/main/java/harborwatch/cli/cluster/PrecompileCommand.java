@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,9 @@ final class PrecompileCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final int RECORDED = 1;
     private static final List<String> LOAD = List.of(
-            "check", "--objects=6000", "--rate=40000", "--format=json", "--officers=4", "--no-score", "--seconds=30");
+            "check", "--objects=6000", "--rate=30000", "--format=json", "--officers=10", "--no-score", "--scrutiny=nodes");
+    private static final Duration CALM = Duration.ofSeconds(22);
+    private static final Duration AFTER_KILL = Duration.ofSeconds(4);
 
     @Option(
             names = "--base-port",
@@ -53,7 +56,7 @@ final class PrecompileCommand implements Callable<Integer> {
         record(folder, recording, log);
         Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
         List<String> create = List.of("-XX:AOTMode=create", recording, "-XX:AOTCache=" + draft);
-        if (run(NodeProcess.commandLine(create, List.of()), log) != 0) {
+        if (start(NodeProcess.commandLine(create, List.of()), log).waitFor() != 0) {
             throw new UserError("the JVM could not make its cache; see " + log);
         }
         Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
@@ -70,19 +73,25 @@ final class PrecompileCommand implements Callable<Integer> {
             cluster.awaitReady();
             List<String> load = NodeProcess.commandLine(List.of(), LOAD);
             load.add("--data=" + folder.path());
-            // Its verdict does not matter: a machine too small to keep the promises has still run the code.
-            var _ = run(load, log);
+            Process sender = start(load, log);
+            Runtime.getRuntime().addShutdownHook(new Thread(sender::destroyForcibly));
+            if (sender.waitFor(CALM)) {
+                throw new UserError("the load ended early; see " + log);
+            }
+            // Code that has never seen a takeover is thrown away by the first one.
+            cluster.process(NODES).destroyForcibly();
+            Thread.sleep(AFTER_KILL);
+            sender.destroyForcibly().waitFor();
             // The JVM writes its recording as it exits, which can take longer than the cluster would wait.
             cluster.process(RECORDED).destroy();
             cluster.process(RECORDED).waitFor();
         }
     }
 
-    private static int run(List<String> command, Path log) throws IOException, InterruptedException {
+    private static Process start(List<String> command, Path log) throws IOException {
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()))
-                .start()
-                .waitFor();
+                .start();
     }
 }
