@@ -5,6 +5,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.node.Compilation;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.scenario.Storms;
@@ -43,12 +44,14 @@ final class Rehearsal implements Network {
     private static final int OBJECTS = 4000;
     private static final int OBSERVATIONS_PER_SECOND = 20_000;
     private static final long START_MS = 1_800_000_000_000L;
+    /** For the JVM to gather its profiles. */
     private static final long LENGTH_MS = 40_000;
+    /** Where it has them, a method only has to be called. */
+    private static final long PRECOMPILED_LENGTH_MS = Long.getLong("hw.len", 6_000);
+
     private static final long STEP_MS = 100;
     // Taking over is part of what is rehearsed.
-    private static final long EPOCH_MS = 8000;
-    // Code that first meets a flush in earnest is thrown away and compiled again, just when CPU is shortest.
-    private static final Storms STORM = new Storms(16_000, 90_000, 0.7, 2_000, 10_000, Storms.FlushOrder.BY_FEED);
+    private static final int EPOCHS = 5;
 
     private final CellMap cells = new CellMap(CELL_LEVEL, SHARDS);
     private final Directory directory = new SoleNodeDirectory(cells, SHARDS, this::leader);
@@ -75,17 +78,24 @@ final class Rehearsal implements Network {
 
     /** Returns the number of live tracks that it ended with. */
     static int run(BooleanSupplier cutShort) {
-        return new Rehearsal().play(cutShort);
+        if (!Compilation.isPrecompiled()) {
+            return new Rehearsal().play(LENGTH_MS, cutShort);
+        }
+        int liveTracks = new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
+        if (!Boolean.getBoolean("hw.nowait")) Compilation.awaitIdleCompilers(cutShort);
+        return liveTracks;
     }
 
-    private int play(BooleanSupplier cutShort) {
+    private int play(long lengthMs, BooleanSupplier cutShort) {
+        // Code that first meets a flush in earnest is thrown away and compiled again, just when CPU is shortest.
+        var storm = new Storms(lengthMs * 2 / 5, 90_000, 0.7, lengthMs / 20, lengthMs / 4, Storms.FlushOrder.BY_FEED);
         var coast = new Simulation(
                 Scenarios.named("tessaly", OBJECTS)
                         .withRate(OBSERVATIONS_PER_SECOND)
-                        .with(STORM),
+                        .with(storm),
                 START_MS);
-        for (; nowMs < START_MS + LENGTH_MS && !cutShort.getAsBoolean(); nowMs += STEP_MS) {
-            if ((nowMs - START_MS) % EPOCH_MS == 0) {
+        for (; nowMs < START_MS + lengthMs && !cutShort.getAsBoolean(); nowMs += STEP_MS) {
+            if ((nowMs - START_MS) % (lengthMs / EPOCHS) == 0) {
                 epoch++;
                 replicas.forEach(replica -> replica.onLeader(epoch));
             }
