@@ -39,9 +39,12 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     public static List<String> command(Path nodeFile) throws IOException {
-        List<String> command = commandLine(
-                Files.exists(cache()) ? List.of("-XX:AOTCache=" + cache()) : List.of(),
-                List.of("node", nodeFile.toString()));
+        var forCache = new ArrayList<String>();
+        if (Files.exists(cache())) {
+            forCache.add("-XX:AOTCache=" + cache());
+            forCache.addAll(options("/precompiled.options"));
+        }
+        List<String> command = commandLine(forCache, List.of("node", nodeFile.toString()));
         if (isCrowded(NodeFile.read(nodeFile), Runtime.getRuntime().availableProcessors())) {
             command.addAll(1, WHEN_CROWDED);
         }

@@ -27,15 +27,22 @@ final class PrecompileCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final int RECORDED = 1;
     private static final List<String> LOAD = List.of(
-            "check", "--objects=6000", "--rate=30000", "--format=json", "--officers=10", "--no-score", "--scrutiny=nodes");
+            "check",
+            "--objects=6000",
+            "--rate=30000",
+            "--format=json",
+            "--officers=10",
+            "--no-score",
+            "--scrutiny=nodes");
     private static final Duration CALM = Duration.ofSeconds(22);
     private static final Duration AFTER_KILL = Duration.ofSeconds(4);
 
     @Option(
             names = "--base-port",
             paramLabel = "P",
-            description = "Its ports lie in P..P+999. Default: ${DEFAULT-VALUE}, clear of a node that runs here.")
-    private int basePort = 12_400;
+            description = "Its ports lie in P..P+999. Default: from 12400 to 12690, clear of a node that runs here.")
+    // Two builds may run side by side.
+    private int basePort = 12_400 + 10 * (int) (ProcessHandle.current().pid() % 30);
 
     @Override
     public Integer call() throws IOException, InterruptedException {

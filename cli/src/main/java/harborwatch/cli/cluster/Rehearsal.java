@@ -47,7 +47,7 @@ final class Rehearsal implements Network {
     /** For the JVM to gather its profiles. */
     private static final long LENGTH_MS = 40_000;
     /** Where it has them, a method only has to be called. */
-    private static final long PRECOMPILED_LENGTH_MS = Long.getLong("hw.len", 6_000);
+    private static final long PRECOMPILED_LENGTH_MS = 16_000;
 
     private static final long STEP_MS = 100;
     // Taking over is part of what is rehearsed.
@@ -82,7 +82,7 @@ final class Rehearsal implements Network {
             return new Rehearsal().play(LENGTH_MS, cutShort);
         }
         int liveTracks = new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
-        if (!Boolean.getBoolean("hw.nowait")) Compilation.awaitIdleCompilers(cutShort);
+        Compilation.awaitIdleCompilers(cutShort);
         return liveTracks;
     }
 

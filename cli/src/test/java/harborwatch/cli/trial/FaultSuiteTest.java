@@ -2,8 +2,10 @@ package harborwatch.cli.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.checker.fault.Cores;
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
+import harborwatch.checker.fault.Installer;
 import harborwatch.checker.fault.Plan;
 import harborwatch.checker.live.LiveCluster.Audience;
 import harborwatch.checker.live.LiveCluster.Scrutiny;
@@ -17,12 +19,10 @@ import harborwatch.model.Verdict;
 import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.testing.KnownBug;
-import harborwatch.checker.fault.Cores;
-import harborwatch.checker.fault.Installer;
 import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,8 +60,7 @@ class FaultSuiteTest {
     }
 
     private static FaultSuite.Outcome play(
-            Installer command, FaultCase faultCase, Format format, Path folder, StringBuilder diary)
-            throws Exception {
+            Installer command, FaultCase faultCase, Format format, Path folder, StringBuilder diary) throws Exception {
         Scenario coast = Scenarios.named("tessaly", 300);
         var audience = new Audience(format, Scrutiny.FULL, Trial.harborOf(coast), List.of());
         var plan = new Plan(List.of(coast), audience, false, ReadBack.USUAL_LIMIT, 3, 2, 0, 0, FreePorts.base());

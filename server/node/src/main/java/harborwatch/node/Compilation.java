@@ -1,7 +1,7 @@
 package harborwatch.node;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -34,19 +34,17 @@ public enum Compilation {
     }
 
     static Compilation ofThisJvm(int nodesOnThisHost) {
-        if (isPrecompiled()) {
-            return PRECOMPILED;
-        }
         int cores = Runtime.getRuntime().availableProcessors();
         if (cores > 1) {
-            return cores < 2 * nodesOnThisHost ? ON_SHARED_CORES : ON_SPARE_CORES;
+            return isPrecompiled() ? PRECOMPILED : cores < 2 * nodesOnThisHost ? ON_SHARED_CORES : ON_SPARE_CORES;
         }
         return Integer.parseInt(option("TieredStopAtLevel")) < OPTIMISING_TIER ? QUICK_ON_ONE_CORE : FULL_ON_ONE_CORE;
     }
 
     /** Whether the JVM was given the cache that {@code precompile} makes, and could use it. */
     public static boolean isPrecompiled() {
-        return !option("AOTCache").isEmpty() && System.getProperty("java.vm.info").contains("sharing");
+        return !option("AOTCache").isEmpty()
+                && System.getProperty("java.vm.info").contains("sharing");
     }
 
     /** What they have not finished when load comes, they take from the workers. */

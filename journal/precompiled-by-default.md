@@ -1,0 +1,59 @@
+# Every build is precompiled
+
+**The problem.** In the yardstick's storm, compilers took a quarter of all CPU, and over a third in its worst seconds: the cold start, and a killed node's return.
+The JVM's ahead-of-time cache was known to help, but it was a step that few would take, and the node did nothing to use its profiles.
+
+All trials ran three clusters side by side on one 32-core EPYC, each with three nodes on six cores, and variants changed places from run to run.
+That is slower than one cluster alone, since the cores are threads of 16. The host withheld CPU in many runs, so only the order of the variants counts.
+
+## The cache alone
+
+The whole storm, on 0bbe72dc, three runs each.
+
+| | reports a CPU second | a killed node is ready after, s | p99 of the first 10 s, s |
+| --- | --- | --- | --- |
+| No cache | 21,800, 26,600, 30,200 | 13.4, 4.5, 5.0 | 3.9, 4.4, 4.2 |
+| The cache | 24,800, 28,100, 32,500 | 3.4, 2.6, 2.7 | 6.1, 5.1, 3.2 |
+| And compilers at nice 10 | 23,500, 27,600, 30,000 | 3.4, 2.8, 2.8 | 4.5, 4.5, 3.6 |
+| That, and a quarter of the rehearsal | 25,500, 29,100, 27,700 | 3.3, 2.5, 3.3 | 4.4, 3.8, 4.2 |
+| That nice, and `SkipTier2IfPossible` | 24,000, 27,900, 24,100 | 3.6, 2.8, 3.5 | 9.8, 4.4, 4.9 |
+
+So the cache saves about 7% and halves a restart, but **by itself it did nothing for the cold start**. The compiler's log said why. Of one node's 4,750 optimising compilations, 990 came in the first 10 s of load.
+And a sixth of the time before that went to loops compiled by themselves, for a rehearsal that was about to end.
+
+## Using the profiles
+
+With a stored profile, the JVM optimises a method the first time that it looks at it: after 2,048 calls, or 16,384 turns of a loop. What runs once a record needs a minute for those calls, and a loop
+gets there first and is compiled twice. So the node now looks after 128 calls, and at loops only after a million turns. Its rehearsal is shorter, and it then waits until the compilers are idle, for at most 15 s.
+
+The first 20 s at 0.6 of the storm, on 18d23500, six runs each. CPU includes the start.
+
+| | p99 of the first 5 s, ms | of the next 5: median | reports a CPU second: median | ready after, s: median |
+| --- | --- | --- | --- | --- |
+| No cache | 487, 795, 863, 1535, 2943, 4351 | 917 | 9,200 | 13 |
+| No loop is compiled by itself, 6 s rehearsed, no wait | 547, 559, 839, 1023, 1207, 1239 | 533 | 10,400 | 14 |
+| The same, and it waits | 551, 627, 631, 1415, 2879, 3407 | 837 | 9,800 | 20 |
+| Loops seldom, 6 s rehearsed, and it waits | 377, 397, 489, 491, 559, 1011 | 160 | 10,000 | 20 |
+| The same, looking after 32 calls | 419, 555, 631, 971, 971, 1871 | 581 | 9,700 | 20 |
+| **Loops seldom, 16 s rehearsed, and it waits** | 285, 295, 323, 339, 739, 4015 | 161 | 9,600 | 21 |
+
+The latency was chosen over the CPU. The price is that a new cluster says `ready` later. It takes reports before that, and stops rehearsing when they come.
+
+**What failed.**
+
+- Lower priority for the compilers was worse in five runs of six, where nodes have two cores: the load then stays slow for want of them.
+- `AOTCompileEagerly`, in one run: 1.8 s against 0.8, and more CPU. The JVM holds a method back until every class that it met in training is initialised, which only traffic does.
+- The cache with a short rehearsal and the JVM's usual counts was often worse than no cache.
+- Never compiling a running loop would leave a checkpoint's or a query's long loop in the interpreter for its first hundred calls, and it gained nothing over doing so seldom.
+
+## When it is made
+
+| option | verdict |
+| --- | --- |
+| At a node's first start | It would delay that start by a minute, or take cores from the first load. |
+| Shipped in the archive | It fits one JDK and the jars' own times. So installing has the step, and the container image takes it. |
+| **Whenever the launcher builds** | Chosen. It adds about a minute. `demo` leaves it out, and so does `HARBOR_WATCH_PRECOMPILE=no`, for those who change the code. |
+
+The training kills a node, so that a takeover is in the profiles. The recorded node keeps the optimising compiler even on a small machine, where it used to record no profile at all.
+
+**Still to do.** The logs, history and the stream are compiled under the first load, because the rehearsal has no sockets or disks. An incubator module, such as the Vector API, would switch the profiles off.
