@@ -6,6 +6,7 @@ import harborwatch.checker.fault.Cores;
 import harborwatch.checker.fault.FaultCase;
 import harborwatch.checker.fault.FaultSuite;
 import harborwatch.checker.fault.Installer;
+import harborwatch.checker.fault.Layout;
 import harborwatch.checker.fault.Plan;
 import harborwatch.checker.live.LiveCluster.Audience;
 import harborwatch.checker.live.LiveCluster.Scrutiny;
@@ -85,8 +86,8 @@ class FaultSuiteTest {
         }
 
         @Override
-        public List<URI> install(Path folder, List<String> hosts, int basePort) throws IOException {
-            return usual.install(folder, hosts, basePort);
+        public List<URI> install(Path folder, List<String> hosts, Layout layout, int basePort) throws IOException {
+            return usual.install(folder, hosts, layout, basePort);
         }
 
         @Override
