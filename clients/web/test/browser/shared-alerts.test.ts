@@ -1,16 +1,25 @@
 /** Officers on different nodes have one list. */
 import type { Page } from 'playwright-core';
 import { expect, test } from 'vitest';
+import { homesOf } from '../../src/picture/homes';
 import { acknowledge, listenTo, raisedOf, rowOf, sounds, wordsOf } from '../rig/alerts';
+import { NODES } from '../rig/cluster';
 import { click, Desk, soon, textOf } from '../rig/desk';
 
 const desk = new Desk(3);
 const VIEW = 'at=39,23,12';
 const MARKUP = '<img src=x onerror=alert(1)>';
 
-async function officer(name: string, node: number): Promise<Page> {
+/** A page takes its picture from the home of its area, whichever node has served it. */
+function viewHomedAt(node: number): string {
+  const urls = NODES.map((each) => desk.cluster.url(each));
+  const middles = Array.from({ length: 60 }, (_, area) => 6 * area - 177);
+  return `at=36,${middles.find((lon) => homesOf([lon - 1, 35, lon + 1, 37], urls)[0] === desk.cluster.url(node))},12`;
+}
+
+async function officer(name: string, node: number, view = VIEW): Promise<Page> {
   const page = await desk.open(
-    VIEW,
+    view,
     await listenTo(await desk.profile()),
     node,
     await desk.cluster.issue(name, 'officer'),
@@ -194,7 +203,10 @@ test('a click that was meant for an alert which a colleague has just acknowledge
 });
 
 test('two browsers on different nodes share an acknowledgement while the node of one is killed', async () => {
-  const [north, south] = [await officer('north-desk', 3), await officer('south-desk', 2)];
+  const [north, south] = [
+    await officer('north-desk', 3, viewHomedAt(3)),
+    await officer('south-desk', 2, viewHomedAt(2)),
+  ];
   await soon(textOf(north, '.link .node')).toBe('node 3');
   await soon(textOf(south, '.link .node')).toBe('node 2');
   await desk.report({ identity: 'mmsi:972000405', lat: 43, lon: 20 });
