@@ -349,6 +349,9 @@ public final class Node implements Closeable {
     }
 
     private void beat() {
+        if (links.areMostTight()) {
+            gossip.pace().onWorkerOverloaded();
+        }
         try (var _ = links.burst()) {
             peers.review(links.nodes(), gossip.neighbours());
             boolean standingBy = stopping || !warmUp.isDone();

@@ -3,7 +3,6 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.cluster.Directory.Leader;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -35,7 +34,6 @@ class NarrowLinkTest {
     }
 
     @Test
-    @KnownBug("narrow-link-is-late")
     void soDoLinksThatNarrowToAQuarter() {
         sites.narrowTo(0.25);
         sites.runFor(10_000);

@@ -10,6 +10,7 @@ import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Starvation;
 import harborwatch.node.gossip.Witness;
+import harborwatch.node.link.Traffic;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
 import harborwatch.picture.port.PictureContext;
@@ -22,6 +23,7 @@ import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
+import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.CommitListener;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
@@ -77,7 +79,7 @@ final class NodeProcess implements Directory, LocalShards {
         cellHint = cluster.foundingCells;
         leaders = new Leader[cluster.shards];
         Arrays.fill(leaders, Leader.UNKNOWN);
-        router = new Router(node, this, this::send, cluster.scheduler::nanoTime, cluster.random.nextLong());
+        router = new Router(node, this, new RoutersNetwork(), cluster.scheduler::nanoTime, cluster.random.nextLong());
         long skewMs = cluster.random.nextInt(-300, 300);
         copy = new StateCopy(host.savedState, peers, Runnable::run);
         Set<Integer> others = cluster.neighboursOf(node);
@@ -210,9 +212,22 @@ final class NodeProcess implements Directory, LocalShards {
 
     private void send(int to, Message message) {
         ByteBuffer bytes = MessageCodec.encode(message);
+        Traffic traffic = message instanceof Message.Ghosts ? Traffic.RENEWED : Traffic.of(message.lane());
         boolean skipsLinks = cluster.sensorsReachWorkers && message instanceof Message.Submit;
-        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining());
+        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining(), traffic, () -> true);
         send(Wires.Kind.PEER, to, size, receiver -> receiver.deliver(MessageCodec.decode(bytes)));
+    }
+
+    private final class RoutersNetwork implements Network {
+        @Override
+        public void send(int to, Message message) {
+            NodeProcess.this.send(to, message);
+        }
+
+        @Override
+        public boolean hasRoomForReports(int to) {
+            return cluster.wires.hasRoomForReports(node, to);
+        }
     }
 
     void announce(int shard, long epoch) {

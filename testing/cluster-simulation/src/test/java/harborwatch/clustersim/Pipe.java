@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.node.link.LinkBudget;
 import harborwatch.stream.cluster.Lane;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -22,6 +23,41 @@ final class Pipe {
         }
     }
 
+    private final class Load implements LinkBudget.Load {
+        private final Wires.Size size;
+        private final Runnable arrival;
+        private int bytesLeft;
+
+        Load(Wires.Size size, Runnable arrival) {
+            this.size = size;
+            this.arrival = arrival;
+            bytesLeft = size.bytes();
+        }
+
+        @Override
+        public int bytesLeft() {
+            return bytesLeft;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return size.isWanted().getAsBoolean();
+        }
+
+        @Override
+        public void send(int bytes) {
+            bytesLeft -= bytes;
+            write(size.lane(), bytes, bytesLeft == 0 ? arrival : () -> {});
+        }
+
+        @Override
+        public void mark(Runnable onArrival) {
+            write(size.lane(), 0, () -> scheduler.after(delayMs, onArrival));
+        }
+    }
+
+    final LinkBudget budget;
+
     /** How many bytes it has carried. */
     long carried;
 
@@ -34,13 +70,22 @@ final class Pipe {
     Pipe(Scheduler scheduler, int delayMs) {
         this.scheduler = scheduler;
         this.delayMs = delayMs;
+        budget = new LinkBudget(scheduler::nowMs);
     }
 
     void setBytesPerMs(int bytes) {
         bytesPerMs = bytes;
     }
 
-    void send(Lane lane, long bytes, Runnable arrival) {
+    void send(Wires.Size size, Runnable arrival) {
+        if (size.lane() == Lane.HEARTBEAT) {
+            write(size.lane(), size.bytes(), arrival);
+        } else {
+            budget.add(size.traffic(), new Load(size, arrival));
+        }
+    }
+
+    private void write(Lane lane, long bytes, Runnable arrival) {
         lanes.computeIfAbsent(lane, _ -> new ArrayDeque<>()).add(new Handoff(bytes, arrival));
         carrySoon();
     }

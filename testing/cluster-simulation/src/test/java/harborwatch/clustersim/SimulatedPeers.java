@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.node.link.Traffic;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Named channels between simulated nodes. */
@@ -30,7 +32,7 @@ final class SimulatedPeers implements Peers {
         process.send(
                 Wires.Kind.PEER,
                 node,
-                sizeOf(channel, message),
+                new Wires.Size(Lane.of(channel), message.remaining()),
                 other -> Objects.requireNonNull(other.peers.listeners.get(channel))
                         .onMessage(self(), message));
     }
@@ -44,12 +46,12 @@ final class SimulatedPeers implements Peers {
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         var reply = new CompletableFuture<ByteBuffer>();
         failAfter(timeoutMs, node, Lane.of(channel), reply);
-        process.send(Wires.Kind.PEER, node, sizeOf(channel, request), other -> {
+        process.send(Wires.Kind.PEER, node, sizeOf(channel, request, Traffic::ofRequest, reply), other -> {
             Responder responder = Objects.requireNonNull(other.peers.responders.get(channel));
             var _ = responder
                     .onRequest(self(), request)
-                    .whenComplete((bytes, failure) ->
-                            other.send(Wires.Kind.PEER, self(), sizeOf(channel, bytes), receiver -> {
+                    .whenComplete((bytes, failure) -> other.send(
+                            Wires.Kind.PEER, self(), sizeOf(channel, bytes, Traffic::ofReply, reply), receiver -> {
                                 if (receiver.equals(process)) {
                                     var _ = failure == null
                                             ? reply.complete(bytes)
@@ -71,8 +73,14 @@ final class SimulatedPeers implements Peers {
         });
     }
 
-    private static Wires.Size sizeOf(String channel, @Nullable ByteBuffer body) {
-        return new Wires.Size(Lane.of(channel), body == null ? 0 : body.remaining());
+    private static Wires.Size sizeOf(
+            String channel,
+            @Nullable ByteBuffer body,
+            BiFunction<Lane, Integer, Traffic> kind,
+            CompletableFuture<?> reply) {
+        Lane lane = Lane.of(channel);
+        int bytes = body == null ? 0 : body.remaining();
+        return new Wires.Size(lane, bytes, kind.apply(lane, bytes), () -> !reply.isDone());
     }
 
     /** Answers at once, with no wire in between. */

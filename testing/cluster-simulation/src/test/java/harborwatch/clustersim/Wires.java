@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.node.link.Traffic;
 import harborwatch.stream.cluster.Lane;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /** The simulated network: it delays, reorders and loses messages, and can be cut in one direction at a time. */
 final class Wires {
@@ -17,8 +19,12 @@ final class Wires {
     }
 
     /** What a message takes up on a {@link Pipe}. */
-    record Size(Lane lane, long bytes) {
+    record Size(Lane lane, int bytes, Traffic traffic, BooleanSupplier isWanted) {
         static final Size SMALL = new Size(Lane.HEARTBEAT, 0);
+
+        Size(Lane lane, int bytes) {
+            this(lane, bytes, Traffic.of(lane), () -> true);
+        }
     }
 
     private record Port(int node, Kind kind) {}
@@ -46,7 +52,7 @@ final class Wires {
         boolean held = remote && random.nextDouble() < troubleShare;
         Pipe pipe = pipes.get(List.of(from, to));
         if (pipe != null && !held) {
-            pipe.send(size.lane, size.bytes, arrival);
+            pipe.send(size, arrival);
             return;
         }
         scheduler.after(held ? random.nextInt(5_000) : remote ? random.nextInt(1, 4) : 0, arrival);
@@ -60,6 +66,11 @@ final class Wires {
     boolean isAmidAMessage(int from, int to, Lane lane) {
         Pipe pipe = pipes.get(List.of(from, to));
         return pipe != null && pipe.isAmidAMessage(lane);
+    }
+
+    boolean hasRoomForReports(int from, int to) {
+        Pipe pipe = pipes.get(List.of(from, to));
+        return pipe == null || pipe.budget.hasRoom(Traffic.FORWARD);
     }
 
     void cut(int from, int to) {

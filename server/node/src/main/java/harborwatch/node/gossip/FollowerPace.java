@@ -149,7 +149,7 @@ public final class FollowerPace {
         }
     }
 
-    /** A worker here is refusing reports. If that is for its links, the follower that it waits for only looks the slower. */
+    /** A worker here is refusing reports, or most links are tight. If that is for its links, the follower that it waits for only looks the slower. */
     public synchronized void onWorkerOverloaded() {
         overloadedAtMs = reviewedAtMs;
     }

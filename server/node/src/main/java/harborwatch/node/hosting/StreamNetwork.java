@@ -40,9 +40,19 @@ public final class StreamNetwork implements Network {
     public void send(int node, Message message) {
         if (node == peers.self()) {
             deliver(message);
-        } else {
-            peers.send(node, Objects.requireNonNull(CHANNELS.get(message.lane())), MessageCodec.encode(message));
+            return;
         }
+        String channel = Objects.requireNonNull(CHANNELS.get(message.lane()));
+        if (message instanceof Message.Ghosts) {
+            peers.offer(node, channel, MessageCodec.encode(message));
+        } else {
+            peers.send(node, channel, MessageCodec.encode(message));
+        }
+    }
+
+    @Override
+    public boolean hasRoomForReports(int node) {
+        return node == peers.self() || peers.hasRoom(node, Lane.FORWARD);
     }
 
     private void deliver(Message message) {

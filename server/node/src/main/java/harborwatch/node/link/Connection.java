@@ -1,5 +1,7 @@
 package harborwatch.node.link;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import harborwatch.node.tls.Credentials;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Connection implements Loop.Handler {
     private static final Logger log = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int FRAME_OVERHEAD_BYTES = 128;
+    private static final int CANCELS_REMEMBERED = 256;
     private static final Duration PING_AFTER = Duration.ofMillis(700);
     private static final Duration SUSPECT_AFTER = Duration.ofMillis(1300);
     // After a partition TCP's own retries can be minutes apart, whereas a new connection is up at once.
@@ -37,6 +40,8 @@ final class Connection implements Loop.Handler {
     private static final Duration HANDSHAKE_WITHIN = Duration.ofSeconds(10);
     private static final Duration RECEIVING_FOR = Duration.ofMillis(300);
     private static final Duration LONGEST_OVERDUE = Duration.ofSeconds(10);
+    /** A request in this channel only asks whether all before it has arrived. 0.13.0 answers that it is not ready, which will do. */
+    private static final String MARK = "";
 
     /** Called on the connection's loop. */
     interface Owner {
@@ -53,6 +58,11 @@ final class Connection implements Loop.Handler {
     private final AtomicBoolean closing = new AtomicBoolean();
     private final AtomicLong lastRequest = new AtomicLong();
     private final Map<Long, CompletableFuture<ByteBuffer>> awaited = new ConcurrentHashMap<>();
+    private final PathChange path = new PathChange();
+    private final Map<Long, Runnable> marks = new ConcurrentHashMap<>();
+    /** The last requests whose askers have given up. */
+    private final Queue<Long> cancelled = Queues.synchronizedQueue(EvictingQueue.create(CANCELS_REMEMBERED));
+
     private volatile Loop loop;
     private volatile @Nullable SelectionKey key;
     private volatile int peer;
@@ -67,10 +77,12 @@ final class Connection implements Loop.Handler {
     private final Queue<ByteBuffer> leaving = new ArrayDeque<>();
     private volatile boolean leftToTheLoop;
 
-    private final byte[] length = new byte[Integer.BYTES];
-    private byte @Nullable [] arriving;
-    private int arrived;
+    private final FrameReader frames = new FrameReader(this::dispatch);
+    private final FrameReader pieces = new FrameReader(this::dispatch);
+    private final FrameReader replyPieces = new FrameReader(this::dispatch);
     private volatile boolean isAmidAFrame;
+    private volatile boolean isAmidAReply;
+    private volatile boolean knowsPieces;
 
     Connection(SocketChannel socket, SslContext side, Loop loop, Owner owner) throws IOException {
         this.socket = socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -116,6 +128,15 @@ final class Connection implements Loop.Handler {
         return isAmidAFrame && System.nanoTime() - heardAtNs < RECEIVING_FOR.toNanos();
     }
 
+    /** Whether the peer can read {@link Frame.Kind#PIECE} and {@link Frame.Kind#CANCEL}. */
+    boolean knowsPieces() {
+        return knowsPieces;
+    }
+
+    void setKnowsPieces(boolean knows) {
+        knowsPieces = knows;
+    }
+
     boolean isOpen() {
         return !closing.get();
     }
@@ -124,16 +145,25 @@ final class Connection implements Loop.Handler {
         return closed;
     }
 
+    /** True only once. */
+    boolean isOnALongerPath() {
+        return path.takeLengthening(System.nanoTime());
+    }
+
     long bytes() {
         return tls.bytes();
     }
 
+    boolean canSend() {
+        return isOpen() && queuedBytes.get() <= MAX_QUEUED_BYTES;
+    }
+
     /** False if the frame was dropped, because the connection is closed or its queue is full. */
     boolean send(Frame frame) {
-        if (!isOpen() || queuedBytes.get() > MAX_QUEUED_BYTES) {
+        if (!canSend()) {
             return false;
         }
-        queuedBytes.addAndGet(FRAME_OVERHEAD_BYTES + frame.bodyBytes());
+        queuedBytes.addAndGet(Frame.OVERHEAD_BYTES + frame.bodyBytes());
         queued.add(frame);
         flushSoon();
         return true;
@@ -148,30 +178,59 @@ final class Connection implements Loop.Handler {
         }
     }
 
-    CompletableFuture<ByteBuffer> request(String name, ByteBuffer body, long timeoutMs) {
+    /** The {@code way} gets the request, and returns false if it dropped it. */
+    CompletableFuture<ByteBuffer> request(String name, ByteBuffer body, long timeoutMs, Predicate<Outgoing> way) {
         long id = lastRequest.incrementAndGet();
         var reply = new CompletableFuture<ByteBuffer>();
         awaited.put(id, reply);
         var _ = reply.whenComplete((_, _) -> awaited.remove(id));
-        failAfter(timeoutMs, reply, LONGEST_OVERDUE.toMillis());
-        if (!send(new Frame(Frame.Kind.REQUEST, id, name, body))) {
+        failAfter(timeoutMs, id, reply, LONGEST_OVERDUE.toMillis());
+        if (!canSend()
+                || !way.test(
+                        new Outgoing(this, new Frame(Frame.Kind.REQUEST, id, name, body), () -> !reply.isDone()))) {
             reply.completeExceptionally(new IOException("the link to node " + peer + " is down or full"));
         }
         return reply;
     }
 
+    /** For the reply to a request that has come here. */
+    Outgoing reply(Frame frame) {
+        return new Outgoing(this, frame, () -> !cancelled.contains(frame.request()));
+    }
+
+    /** See {@link LinkBudget.Load#mark}. The task runs on the loop. */
+    void mark(Runnable onArrival) {
+        long id = lastRequest.incrementAndGet();
+        long sentAtNs = System.nanoTime();
+        path.onMarkSent(sentAtNs);
+        marks.put(id, () -> {
+            path.onRoundTrip(System.nanoTime() - sentAtNs);
+            onArrival.run();
+        });
+        if (!send(new Frame(Frame.Kind.REQUEST, id, MARK))) {
+            loop.execute(() -> endMark(id));
+        }
+    }
+
+    private void endMark(long id) {
+        Runnable onArrival = marks.remove(id);
+        if (onArrival != null) {
+            onArrival.run();
+        }
+    }
+
     /** The answer may be the frame that is arriving, or behind it. Its asker would only have it sent again. */
-    private void failAfter(long ms, CompletableFuture<ByteBuffer> reply, long graceMs) {
+    private void failAfter(long ms, long id, CompletableFuture<ByteBuffer> reply, long graceMs) {
         var due = new CompletableFuture<Boolean>().completeOnTimeout(true, ms, TimeUnit.MILLISECONDS);
         var _ = reply.whenComplete((_, _) -> due.complete(false));
         var _ = due.thenAccept(isOverdue -> {
             if (!isOverdue) {
                 return;
             }
-            if (graceMs > 0 && isReceiving()) {
-                failAfter(RECEIVING_FOR.toMillis(), reply, graceMs - RECEIVING_FOR.toMillis());
-            } else {
-                reply.completeExceptionally(new TimeoutException());
+            if (graceMs > 0 && (isReceiving() || (isAmidAReply && isLive()))) {
+                failAfter(RECEIVING_FOR.toMillis(), id, reply, graceMs - RECEIVING_FOR.toMillis());
+            } else if (reply.completeExceptionally(new TimeoutException()) && knowsPieces) {
+                send(new Frame(Frame.Kind.CANCEL, id, ""));
             }
         });
     }
@@ -202,7 +261,7 @@ final class Connection implements Loop.Handler {
     private void writeOnce() throws IOException {
         if (leaving.isEmpty()) {
             for (Frame frame = queued.poll(); frame != null; frame = queued.poll()) {
-                queuedBytes.addAndGet(-FRAME_OVERHEAD_BYTES - frame.bodyBytes());
+                queuedBytes.addAndGet(-Frame.OVERHEAD_BYTES - frame.bodyBytes());
                 frame.moveTo(leaving);
             }
         }
@@ -249,7 +308,8 @@ final class Connection implements Loop.Handler {
             }
         } while (again && isOpen());
         identify();
-        isAmidAFrame = arriving != null || tls.hasUnreadBytes();
+        isAmidAFrame = frames.isAmidAFrame() || tls.hasUnreadBytes();
+        isAmidAReply = replyPieces.isAmidAFrame();
         if (peer != 0) {
             heardAtNs = System.nanoTime();
         }
@@ -264,7 +324,6 @@ final class Connection implements Loop.Handler {
         }
     }
 
-    /** Each frame is copied straight into an array of its own. */
     private void take(ByteBuffer bytes) {
         try {
             identify();
@@ -274,28 +333,22 @@ final class Connection implements Loop.Handler {
         if (peer == 0) {
             throw new IllegalStateException("the peer spoke before the handshake was over");
         }
-        while (bytes.hasRemaining()) {
-            byte[] into = arriving == null ? length : arriving;
-            int count = Math.min(bytes.remaining(), into.length - arrived);
-            bytes.get(into, arrived, count);
-            arrived += count;
-            if (arrived < into.length) {
-                return;
-            }
-            arrived = 0;
-            if (arriving == null) {
-                arriving = new byte[Objects.checkIndex(ByteBuffer.wrap(length).getInt(), Frame.MAX_BYTES)];
-            } else {
-                arriving = null;
-                dispatch(Frame.decode(into));
-            }
-        }
+        frames.take(bytes);
     }
 
     private void dispatch(Frame frame) {
         switch (frame.kind()) {
             case REPLY, FAILURE -> answer(frame);
-            case HELLO, MESSAGE, REQUEST, SHUT_OUT, ID_TAKEN -> owner.onFrame(this, frame);
+            case REQUEST -> {
+                if (frame.channel().equals(MARK)) {
+                    send(new Frame(Frame.Kind.REPLY, frame.request(), ""));
+                } else {
+                    owner.onFrame(this, frame);
+                }
+            }
+            case HELLO, MESSAGE, SHUT_OUT, ID_TAKEN -> owner.onFrame(this, frame);
+            case PIECE -> (frame.request() == Frame.REPLY_PIECES ? replyPieces : pieces).take(frame.body());
+            case CANCEL -> cancelled.add(frame.request());
             case PING -> {}
         }
     }
@@ -303,6 +356,7 @@ final class Connection implements Loop.Handler {
     private void answer(Frame frame) {
         CompletableFuture<ByteBuffer> reply = awaited.get(frame.request());
         if (reply == null) {
+            endMark(frame.request());
             return;
         }
         if (frame.kind() == Frame.Kind.REPLY) {
@@ -321,12 +375,19 @@ final class Connection implements Loop.Handler {
         }
     }
 
+    /** For a caller that holds a lock. Nothing more is sent meanwhile. */
+    void closeSoon() {
+        queuedBytes.addAndGet(Long.MAX_VALUE / 2);
+        loop.execute(this::close);
+    }
+
     void close() {
         if (!closing.getAndSet(true)) {
             tls.close();
             loop.wake();
             var failure = new IOException("the link to node " + peer + " closed");
             awaited.values().forEach(reply -> reply.completeExceptionally(failure));
+            marks.keySet().forEach(this::endMark);
             closed.complete(null);
         }
     }

@@ -128,6 +128,20 @@ public final class Detours implements Peers {
     }
 
     @Override
+    public void offer(int node, String channel, ByteBuffer message) {
+        if (relays.containsKey(node)) {
+            send(node, channel, message);
+        } else {
+            direct.offer(node, channel, message);
+        }
+    }
+
+    @Override
+    public boolean hasRoom(int node, Lane lane) {
+        return direct.hasRoom(relays.getOrDefault(node, node), lane);
+    }
+
+    @Override
     public void listen(String channel, Listener listener) {
         listeners.put(channel, listener);
         direct.listen(channel, listener);

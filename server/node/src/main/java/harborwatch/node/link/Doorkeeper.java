@@ -99,6 +99,7 @@ final class Doorkeeper {
                             .formatted(theirs.founding(), self, own.founding()));
         }
         mismatches.remove(node);
+        connection.setKnowsPieces(offered.highest() >= Levels.FOURTH);
         // A blank node learns the founding from this greeting, and calls again.
         return own.founding().equals(theirs.founding());
     }

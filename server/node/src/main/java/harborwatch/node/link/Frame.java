@@ -18,6 +18,12 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
     static final int VERSION = 6;
 
     static final int MAX_BYTES = 128 << 20;
+    /** About what a frame costs beyond its body, in memory or on the wire. */
+    static final int OVERHEAD_BYTES = 128;
+
+    /** The {@code request} of the pieces of a reply. Those of one other frame may lie between them. */
+    static final int REPLY_PIECES = 1;
+
     static final Frame PING = new Frame(Kind.PING, 0, "");
     static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "");
     static final Frame ID_TAKEN = new Frame(Kind.ID_TAKEN, 0, "");
@@ -35,7 +41,11 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
         /** Tells the dialler that it was removed from the cluster. */
         SHUT_OUT,
         /** Tells the dialler that its id belongs to a node with another key. */
-        ID_TAKEN
+        ID_TAKEN,
+        /** The next bytes of a frame that goes in pieces, so that others can pass it. 0.13.0 knows neither this nor the next. */
+        PIECE,
+        /** The asker no longer waits for the reply. */
+        CANCEL
     }
 
     /** The positions are the frame's own, since the parts are read later, perhaps on another thread. */

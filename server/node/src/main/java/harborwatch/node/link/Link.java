@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one outgoing connection to a peer open, by dialling again whenever it closes or its keys are worn. */
+/** Keeps one outgoing connection to a peer open, by dialling again whenever it closes or is to be renewed. */
 final class Link implements Connection.Owner {
     private static final int CONNECT_TIMEOUT_MS = 1000;
     private static final long REDIAL_MS = 100;
@@ -57,12 +57,9 @@ final class Link implements Connection.Owner {
         return connection;
     }
 
-    /** BoringSSL never renews a connection's keys, so a new connection takes its place. */
-    void renewAfter(long bytes) {
-        Connection current = connection;
-        if (current != null && current.bytes() > bytes) {
-            worn.complete(null);
-        }
+    /** Has a new connection take the place of this one, which stays for the answers that are still to come. */
+    void renew() {
+        worn.complete(null);
     }
 
     void close() {

@@ -60,6 +60,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     private final Set<Connection> open = ConcurrentHashMap.newKeySet();
     private final Map<Integer, List<Link>> links = new ConcurrentHashMap<>();
     private final Map<Way, Connection> accepted = new ConcurrentHashMap<>();
+    private final Map<Integer, LinkBudget> budgets = new ConcurrentHashMap<>();
     private final Inbound inbound = new Inbound();
     private final Set<Integer> shutOut = ConcurrentHashMap.newKeySet();
     private final Doorkeeper doorkeeper;
@@ -141,7 +142,22 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 long nowNs = System.nanoTime();
                 open.forEach(connection -> connection.watch(nowNs));
             }
-            links.values().forEach(lanes -> lanes.forEach(link -> link.renewAfter(bytesUnderOneKey)));
+            links.forEach(this::renewWhatIsWorn);
+        }
+    }
+
+    /** BoringSSL never renews a connection's keys, nor TCP what it has learnt of a {@link PathChange path}. */
+    private void renewWhatIsWorn(int node, List<Link> lanes) {
+        Connection stream = lanes.get(Lane.STREAM.ordinal()).connection();
+        boolean hasMoved = stream != null && stream.isOnALongerPath();
+        if (hasMoved) {
+            budget(node).onPathChanged();
+        }
+        for (Link link : lanes) {
+            Connection current = link.connection();
+            if (hasMoved || (current != null && current.bytes() > bytesUnderOneKey)) {
+                link.renew();
+            }
         }
     }
 
@@ -255,10 +271,9 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 .register(metrics);
     }
 
-    private Frame counted(int node, String channel, Frame frame) {
+    private void count(int node, String channel, Frame frame) {
         sentToNode.computeIfAbsent(node, _ -> new LongAdder()).add(frame.bodyBytes());
         sentBytes.computeIfAbsent(channel, _ -> new LongAdder()).add(frame.bodyBytes());
-        return frame;
     }
 
     @Override
@@ -277,11 +292,49 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
     @Override
     public void send(int node, String channel, List<ByteBuffer> parts) {
-        Connection connection = connection(node, Lane.of(channel));
+        send(node, channel, Traffic.of(Lane.of(channel)), parts);
+    }
+
+    @Override
+    public void offer(int node, String channel, ByteBuffer message) {
+        send(node, channel, Traffic.RENEWED, List.of(message));
+    }
+
+    private void send(int node, String channel, Traffic traffic, List<ByteBuffer> parts) {
+        Lane lane = Lane.of(channel);
+        Connection connection = connection(node, lane);
         var frame = new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts);
-        if (connection == null || !connection.send(counted(node, channel, frame))) {
+        if (connection != null
+                && connection.canSend()
+                && spend(node, lane, traffic, new Outgoing(connection, frame, () -> true))) {
+            count(node, channel, frame);
+        } else {
             dropped.increment();
         }
+    }
+
+    /** False if it was dropped. Heartbeats and votes are outside the budget, and need not even wait for its lock. */
+    private boolean spend(int node, Lane lane, Traffic traffic, Outgoing frame) {
+        if (lane == Lane.HEARTBEAT) {
+            frame.send(frame.bytesLeft());
+            return true;
+        }
+        return budget(node).add(traffic, frame);
+    }
+
+    private LinkBudget budget(int node) {
+        return budgets.computeIfAbsent(
+                node, _ -> new LinkBudget(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+    }
+
+    /** See {@link LinkBudget#areMostTight}. */
+    public boolean areMostTight() {
+        return LinkBudget.areMostTight(budgets.values());
+    }
+
+    @Override
+    public boolean hasRoom(int node, Lane lane) {
+        return budget(node).hasRoom(Traffic.of(lane));
     }
 
     @Override
@@ -321,10 +374,12 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                     .thenCompose(body -> answer(self, channel, body))
                     .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
         }
-        Connection connection = connection(node, Lane.of(channel));
+        Lane lane = Lane.of(channel);
+        Traffic traffic = Traffic.ofRequest(lane, request.remaining());
+        Connection connection = connection(node, lane);
         return connection == null
                 ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
-                : connection.request(channel, request, timeoutMs);
+                : connection.request(channel, request, timeoutMs, frame -> spend(node, lane, traffic, frame));
     }
 
     @Override
@@ -450,13 +505,15 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         }
 
         private void reply(Connection connection, Frame request) {
-            var _ = answer(connection.peer(), request.channel(), request.body())
-                    .thenApply(reply -> counted(
-                            connection.peer(),
-                            request.channel(),
-                            new Frame(Frame.Kind.REPLY, request.request(), "", reply)))
+            int node = connection.peer();
+            Lane lane = Lane.of(request.channel());
+            var _ = answer(node, request.channel(), request.body())
+                    .thenApply(reply -> new Frame(Frame.Kind.REPLY, request.request(), "", reply))
                     .exceptionally(failure -> Frame.failure(request.request(), failure))
-                    .thenAccept(connection::send);
+                    .thenAccept(reply -> {
+                        count(node, request.channel(), reply);
+                        spend(node, lane, Traffic.ofReply(lane, reply.bodyBytes()), connection.reply(reply));
+                    });
         }
     }
 }

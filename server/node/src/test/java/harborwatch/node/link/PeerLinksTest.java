@@ -110,6 +110,30 @@ final class PeerLinksTest {
     }
 
     @Test
+    void largeRepliesAndMessagesShareOneConnectionInPieces() throws Exception {
+        Address address = freeAddress();
+        PeerLinks open = start(credentials(1), address);
+        var walledIn = new PeerLinks(credentials(2), freeAddress());
+        started.add(walledIn);
+        byte[] large = new byte[20 << 20];
+        new Random(2).nextBytes(large);
+        var heard = new CompletableFuture<ByteBuffer>();
+        walledIn.listen(CHANNEL, (_, message) -> heard.complete(message));
+        open.respond(CHANNEL, (from, _) -> {
+            open.send(from, CHANNEL, ByteBuffer.wrap(large, 1, large.length - 1));
+            return CompletableFuture.completedFuture(ByteBuffer.wrap(large));
+        });
+        walledIn.connect(1, address);
+        await(() -> open.isConnected(2) && walledIn.isConnected(1));
+
+        ByteBuffer reply = walledIn.request(1, CHANNEL, text(""), TIMEOUT_MS).get();
+
+        assertThat(reply.mismatch(ByteBuffer.wrap(large))).isEqualTo(-1);
+        assertThat(heard.get().mismatch(ByteBuffer.wrap(large, 1, large.length - 1)))
+                .isEqualTo(-1);
+    }
+
+    @Test
     void strangersAndRemovedNodesAreNotHeard() throws Exception {
         Address address = freeAddress();
         PeerLinks node = start(credentials(1), address);

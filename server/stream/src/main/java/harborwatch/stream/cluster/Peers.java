@@ -24,6 +24,16 @@ public interface Peers {
     /** Best effort: the message is dropped if the link is down or its bounded queue is full. */
     void send(int node, String channel, ByteBuffer message);
 
+    /** For a message to another node that will soon be sent anew. It gives way on a link that is too narrow, and may be dropped. */
+    default void offer(int node, String channel, ByteBuffer message) {
+        send(node, channel, message);
+    }
+
+    /** False if the link is too narrow for what this lane has to carry, so that more would only wait. */
+    default boolean hasRoom(int node, Lane lane) {
+        return true;
+    }
+
     void listen(String channel, Listener listener);
 
     /** Fails if the link is down, the responder fails or the time runs out. */

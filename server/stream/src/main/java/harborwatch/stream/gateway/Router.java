@@ -63,6 +63,7 @@ public final class Router {
     private final AtomicLong requestIds;
     private final Enquiries enquiries;
     private final RepeatFinder repeats;
+    private final Shedding shedding;
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
 
@@ -79,6 +80,10 @@ public final class Router {
         requestIds = new AtomicLong(firstRequestId);
         enquiries = new Enquiries(node, directory, network, this::nowMs, requestIds::incrementAndGet);
         repeats = new RepeatFinder(directory, this::ask, this::nowMs);
+        shedding = new Shedding(
+                repeats,
+                part -> send(part, true),
+                part -> hold(part, directory.leader(part.shard()).epoch()));
     }
 
     /** For a caller that polls only on demand: one of these is run whenever one more poll is needed. */
@@ -236,13 +241,18 @@ public final class Router {
     }
 
     private void send(Part part) {
+        send(part, false);
+    }
+
+    /** Unless it {@code mustCross}, a link that is too narrow gets only what cannot be refused here. */
+    private void send(Part part, boolean mustCross) {
         long now = nowMs();
         Leader leader = directory.leader(part.shard());
         if (now >= part.request().givenUpAtMs || part.request().result.isDone()) {
             part.request().fail("shard " + part.shard() + " gave no answer in time");
         } else if (leader.node() == Leader.UNKNOWN.node()) {
             hold(part, leader.epoch());
-        } else {
+        } else if (mustCross || part.leaves().length == 0 || network.hasRoomForReports(leader.node())) {
             long id = requestIds.incrementAndGet();
             track(id, new Attempt(part, true, leader.epoch(), now));
             network.send(
@@ -260,6 +270,8 @@ public final class Router {
                             part.observations(),
                             part.leaves(),
                             part.request().sought));
+        } else {
+            shedding.shed(part);
         }
     }
 

@@ -1,6 +1,7 @@
 package harborwatch.stream.message;
 
 import harborwatch.model.CellMap;
+import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
@@ -17,7 +18,7 @@ public sealed interface Message {
     /** An inquiry must not overtake the reports that it asks after. Nobody waits for shared ids, and they can be many. */
     default Lane lane() {
         return switch (this) {
-            case Submit submit when submit.observations().size() > 0 -> Lane.FORWARD;
+            case Submit submit when !submit.isUrgent() -> Lane.FORWARD;
             case Inquiry _ -> Lane.FORWARD;
             case SharedIds _ -> Lane.BULK;
             default -> Lane.STREAM;
@@ -61,6 +62,18 @@ public sealed interface Message {
             ObservationIds sought)
             implements ToShard {
         public static final int UNKNOWN_SENDER = 0;
+
+        private static final int MOST_URGENT_ROWS = 256;
+
+        /** Whether it has no rows, or only a little distress. */
+        boolean isUrgent() {
+            int row = 0;
+            while (row < Math.min(observations.size(), MOST_URGENT_ROWS)
+                    && DistressLane.isDistress(observations, row)) {
+                row++;
+            }
+            return row == observations.size();
+        }
 
         /** The reply of a node that has no worker for the shard. */
         public Dropped declined() {

@@ -1,0 +1,34 @@
+package harborwatch.node.link;
+
+import harborwatch.stream.cluster.Lane;
+
+/** The kinds of bytes that share a {@link LinkBudget}, in the order in which they get what is spare. */
+public enum Traffic {
+    /** Appends, and what a commit owes: answers and transfers. The logs' own windows bound them, so they never wait. */
+    LOGS,
+    /** What will soon be sent anew, such as ghosts. */
+    RENEWED,
+    FORWARD,
+    BULK,
+    /** Apart from the other bulk, which would otherwise wait for a checkpoint's copy. */
+    REPLIES;
+
+    private static final int SMALL_BYTES = 1 << 10;
+
+    /** Requests keep no order, so a small one need not wait. */
+    public static Traffic ofRequest(Lane lane, int bytes) {
+        return bytes <= SMALL_BYTES ? LOGS : of(lane);
+    }
+
+    public static Traffic ofReply(Lane lane, int bytes) {
+        return ofRequest(lane, bytes) == LOGS ? LOGS : REPLIES;
+    }
+
+    public static Traffic of(Lane lane) {
+        return switch (lane) {
+            case HEARTBEAT, STREAM -> LOGS;
+            case FORWARD -> FORWARD;
+            case BULK -> BULK;
+        };
+    }
+}
