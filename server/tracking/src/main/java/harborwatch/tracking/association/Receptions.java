@@ -40,8 +40,12 @@ final class Receptions {
     }
 
     /** Reads the memory that {@link #find} will need. */
-    int fetch(long hash) {
-        return slots[(int) hash & (slots.length - 1)];
+    int fetch(long[] wanted, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += slots[(int) wanted[i] & (slots.length - 1)];
+        }
+        return sum;
     }
 
     int find(long hash) {

@@ -18,7 +18,9 @@ public final class Assignment {
 
     private int rows;
     private int edges;
-    private int[] firstEdge = new int[17];
+    private int openRow;
+    private int[] firstEdge = new int[16];
+    private int[] endEdge = new int[16];
     private int[] chosenEdge = new int[16];
     private double[] unassignedCost = new double[16];
     private int[] edgeRow = new int[16];
@@ -42,26 +44,32 @@ public final class Assignment {
     /** Starts the next row. */
     public void addRow(double costIfUnassigned) {
         if (rows == chosenEdge.length) {
-            firstEdge = Arrays.copyOf(firstEdge, 2 * rows + 1);
+            firstEdge = Arrays.copyOf(firstEdge, 2 * rows);
+            endEdge = Arrays.copyOf(endEdge, 2 * rows);
             chosenEdge = Arrays.copyOf(chosenEdge, 2 * rows);
             unassignedCost = Arrays.copyOf(unassignedCost, 2 * rows);
         }
-        unassignedCost[rows] = costIfUnassigned;
-        chosenEdge[rows] = NONE;
-        firstEdge[++rows] = edges;
+        reopenRow(rows++, costIfUnassigned);
     }
 
-    /** Adds an edge to the newest row. */
+    /** Starts a row anew. The problem must then be solved again. */
+    public void reopenRow(int row, double costIfUnassigned) {
+        openRow = row;
+        unassignedCost[row] = costIfUnassigned;
+        firstEdge[row] = endEdge[row] = edges;
+    }
+
+    /** Adds an edge to the row that was last started. */
     public void addEdge(int column, double cost) {
         if (edges == edgeColumn.length) {
             edgeRow = Arrays.copyOf(edgeRow, 2 * edges);
             edgeColumn = Arrays.copyOf(edgeColumn, 2 * edges);
             edgeCost = Arrays.copyOf(edgeCost, 2 * edges);
         }
-        edgeRow[edges] = rows - 1;
+        edgeRow[edges] = openRow;
         edgeColumn[edges] = column;
         edgeCost[edges] = cost;
-        firstEdge[rows] = ++edges;
+        endEdge[openRow] = ++edges;
     }
 
     public void solve(int columns) {
@@ -75,6 +83,7 @@ public final class Assignment {
         Arrays.fill(rowOfColumn, 0, columns, NONE);
         Arrays.fill(reachedBy, 0, columns, NONE);
         Arrays.fill(price, 0, columns, 0);
+        Arrays.fill(chosenEdge, 0, rows, NONE);
         searchesLeft = MOST_COLUMNS_SEARCHED;
         for (int row = 0; row < rows; row++) {
             searchesLeft = Math.min(searchesLeft + USUAL_COLUMNS_SEARCHED, MOST_COLUMNS_SAVED);
@@ -86,6 +95,10 @@ public final class Assignment {
 
     public int firstEdge(int row) {
         return firstEdge[row];
+    }
+
+    public int endEdge(int row) {
+        return endEdge[row];
     }
 
     public int chosenEdge(int row) {
@@ -117,7 +130,7 @@ public final class Assignment {
     private boolean takeIfFree(int row) {
         int cheapest = NONE;
         double least = unassignedCost[row];
-        for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
+        for (int edge = firstEdge[row]; edge < endEdge[row]; edge++) {
             if (fullCost(edge) < least) {
                 least = fullCost(edge);
                 cheapest = edge;
@@ -168,7 +181,7 @@ public final class Assignment {
     }
 
     private void relax(int row, double soFar) {
-        for (int edge = firstEdge[row]; edge < firstEdge[row + 1]; edge++) {
+        for (int edge = firstEdge[row]; edge < endEdge[row]; edge++) {
             int column = edgeColumn[edge];
             double through = soFar + fullCost(edge);
             if (reachedBy[column] == NONE) {

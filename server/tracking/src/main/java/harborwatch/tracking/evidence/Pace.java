@@ -35,7 +35,9 @@ public final class Pace {
         track.isLean = track.plots < LEAN_SHARE * plot.patch.plots;
         if (track.isLive() && track.hits >= Tuning.CONVERGED_HITS && !track.isFlying()) {
             Patch patch = plot.patch;
-            patch.plots += (track.plots - patch.plots) * (track.plots > patch.plots ? RISE : FALL);
+            double more = track.plots - patch.plots;
+            // The gain is RISE or FALL, with no branch.
+            patch.plots += (RISE + FALL) / 2 * more + (RISE - FALL) / 2 * Math.abs(more);
             patch.plotAwakeMs = awakeMs;
             plot.sensor.plots = patch.plots;
         }
@@ -77,7 +79,7 @@ public final class Pace {
 
     /** Close to an exponential decay, and cheaper. */
     private static double fading(long ageMs) {
-        double age = ageMs / MEMORY_MS;
-        return 1 / (1 + age * (1 + age * (0.5 + age / 6)));
+        double age = ageMs * (1 / MEMORY_MS);
+        return 1 / (1 + age * (1 + age * (0.5 + age * (1.0 / 6))));
     }
 }

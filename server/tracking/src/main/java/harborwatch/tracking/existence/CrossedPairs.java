@@ -50,8 +50,8 @@ public final class CrossedPairs {
         pair = new Pair(tracks);
     }
 
-    /** Call it once a plot has moved a track on. */
-    public void weigh(Track track, Report plot) {
+    /** Call it once a plot has moved a track on. It searches only when the track's filter has run. */
+    public void weigh(Track track, Report plot, boolean wasFiltered) {
         Measurement error = plot.error;
         double variance = error.ee + error.nn;
         if (variance < square(LEAST_ERROR_M) || plot.fit.slot != track.slot || track.hits < Tuning.CONVERGED_HITS) {
@@ -59,7 +59,7 @@ public final class CrossedPairs {
         }
         track.leanEastM += (float) (GAIN * (plot.fit.east - track.leanEastM));
         track.leanNorthM += (float) (GAIN * (plot.fit.north - track.leanNorthM));
-        if (square(track.leanEastM) + square(track.leanNorthM) > square(NOTABLE) * variance && mayBeCrossed(track)) {
+        if (wasFiltered && square(track.leanEastM) + square(track.leanNorthM) > square(NOTABLE) * variance && mayBeCrossed(track)) {
             findPartner(track, plot, Math.sqrt(variance));
         }
     }

@@ -2,10 +2,10 @@ package harborwatch.tracking.geometry;
 
 /** Bounds of latitude and longitude around a position. Longitudes do not wrap. Reused, to save garbage. */
 public final class Box {
-    int southE7;
-    int northE7;
-    long westE7;
-    long eastE7;
+    public int southE7;
+    public int northE7;
+    public long westE7;
+    public long eastE7;
 
     public Box around(int latE7, int lonE7, double halfWidthM, double halfHeightM) {
         boolean polar = Earth.isPolar(latE7);

@@ -72,6 +72,10 @@ public final class Measurement {
 
     /** The negative logarithm of the density at a squared distance. */
     public double cost(double distanceSquared) {
-        return (distanceSquared + Numbers.roughLog(determinant())) / 2 + 1.8379;
+        return cost(distanceSquared, determinant());
+    }
+
+    public static double cost(double distanceSquared, double determinant) {
+        return (distanceSquared + Numbers.roughLog(determinant)) / 2 + 1.8379;
     }
 }

@@ -5,9 +5,10 @@ import harborwatch.tracking.geometry.Numbers;
 /** How a report was won, among the tracks that could have had it. Reused, to save garbage. */
 public final class Contest {
     /** The weight of the newest plot in a track's running means. */
-    private static final double GAIN = 0.18;
+    private static final float GAIN = 0.18f;
 
-    private static final double LASTING_GAIN = 0.05;
+    private static final int LASTING_PLOTS = 20;
+    private static final float TRACE = 1e-9f;
     private static final double LEAST_EVIDENCE = -4;
     private static final double MOST_EVIDENCE = 8;
     private static final double FORWARDED_EVIDENCE = 2;
@@ -30,6 +31,13 @@ public final class Contest {
         return this;
     }
 
+    public void set(Contest other) {
+        certainty = other.certainty;
+        evidence = other.evidence;
+        crowding = other.crowding;
+        anchorage = other.anchorage;
+    }
+
     public boolean hadRivals() {
         return crowding > 0;
     }
@@ -43,12 +51,13 @@ public final class Contest {
     /** Takes a plot into its track's running means. They are soft state, and return within a few plots. */
     public void noteOn(Track track) {
         track.contests = Math.min(track.contests + 1, 255);
-        double gain = Math.max(GAIN, 1.0 / (track.contests + 1));
-        track.evidence += (float) (gain * (Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) - track.evidence));
-        double lastingGain = Math.max(LASTING_GAIN, 1.0 / (track.contests + 1));
-        track.lastingEvidence += (float) (lastingGain * (track.evidence - track.lastingEvidence));
-        track.certainty += (float) (gain * (certainty - track.certainty));
-        track.crowding += (float) (gain * (crowding - track.crowding));
-        track.anchorage += (float) (gain * (anchorage - track.anchorage));
+        float least = track.contests < LASTING_PLOTS ? 1f / (track.contests + 1) : 1f / LASTING_PLOTS;
+        float gain = least > GAIN ? least : GAIN;
+        track.evidence += gain * ((float) Numbers.clamp(evidence, LEAST_EVIDENCE, MOST_EVIDENCE) - track.evidence);
+        track.lastingEvidence += least * (track.evidence - track.lastingEvidence);
+        track.certainty += gain * ((float) certainty - track.certainty);
+        // A mean that fades for ever would become subnormal, which is slow to multiply.
+        track.crowding += gain * ((float) crowding + TRACE - track.crowding);
+        track.anchorage += gain * ((float) anchorage + TRACE - track.anchorage);
     }
 }

@@ -11,6 +11,18 @@ public final class Publication {
 
     public boolean isUnwritten;
 
+    /** False while only plain plots have come since its last row. They change neither its notes nor what its transponder has said. */
+    public boolean hasNews = true;
+
+    /** The same, since its notes were last compared. */
+    public boolean mayHaveNewNotes;
+
+    /** What its last row said of its transponder. */
+    public long heardMs;
+
+    public boolean isParted;
+    public boolean isRoutine;
+
     /** A hash of what decides on a new tracker state, plus the version, as of the last change. */
     public long trackerStateStamp;
 

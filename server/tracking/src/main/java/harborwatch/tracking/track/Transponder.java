@@ -136,6 +136,11 @@ public final class Transponder {
                 && (lostEcho == null || !lostEcho.wasLive);
     }
 
+    /** See {@code Prefetch}. */
+    public int fetch() {
+        return (int) heardMs + Float.floatToRawIntBits(intervalS) +  (fix == null ? 0 : fix.latE7());
+    }
+
     /** True if it should have been heard again by a time. */
     public boolean isOverdueAt(long timeMs) {
         boolean mayRest = fix == null || fix.speedMps() < Motion.ANCHORED_MPS;
