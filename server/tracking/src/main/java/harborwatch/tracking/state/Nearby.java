@@ -20,7 +20,7 @@ public final class Nearby {
 
     static final int MOST_FOUND = 16;
 
-    static final float MOST_SQUARED = 14;
+    static final float MOST_SQUARED = 20;
 
     /** See {@code Prefetch}. */
     int checksum;

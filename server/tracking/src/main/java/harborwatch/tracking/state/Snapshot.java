@@ -39,7 +39,7 @@ final class Snapshot {
     // A search allows for so much error and speed in a track. One that it misses by that is left to the index.
     private static final float TRACK_M2 = 40;
     private static final float SPEED_MPS = 12;
-    private static final float SIGMAS = 3.5f;
+    private static final float SIGMAS = 4;
 
     // These bound the work for one plot, whatever the crowd.
     private static final int MOST_COLUMNS = 64;
