@@ -119,7 +119,7 @@ public final class Suspicion {
                 && track.birthMs > clock.overloadedSinceMs() - Tuning.OUTAGE_MS
                 && track.spanMs() < NEWCOMER_MS
                 && sensor != null
-                && !sensor.rhythm.isRegular();
+                && !sensor.rhythm.stillFits();
     }
 
     private void noteDoubt(Track track) {

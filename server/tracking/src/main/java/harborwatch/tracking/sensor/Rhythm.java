@@ -65,6 +65,11 @@ public final class Rhythm {
         return regularity > REGULAR && intervals > 1;
     }
 
+    /** False as soon as intervals have ceased to fit the period, which is dropped only a scan or two later. */
+    public boolean stillFits() {
+        return isRegular() && misfitSinceMs == 0;
+    }
+
     public boolean isProven() {
         return isRegular() && intervals > 8;
     }
