@@ -45,7 +45,6 @@ public final class Trail {
     }
 
     /** See {@code Prefetch}. */
-
     public int fetchEstimates() {
         return estimates[0] + estimates[Tuning.CACHE_LINE_WORDS] + estimates[2 * Tuning.CACHE_LINE_WORDS];
     }

@@ -59,7 +59,9 @@ public final class CrossedPairs {
         }
         track.leanEastM += (float) (GAIN * (plot.fit.east - track.leanEastM));
         track.leanNorthM += (float) (GAIN * (plot.fit.north - track.leanNorthM));
-        if (wasFiltered && square(track.leanEastM) + square(track.leanNorthM) > square(NOTABLE) * variance && mayBeCrossed(track)) {
+        if (wasFiltered
+                && square(track.leanEastM) + square(track.leanNorthM) > square(NOTABLE) * variance
+                && mayBeCrossed(track)) {
             findPartner(track, plot, Math.sqrt(variance));
         }
     }

@@ -55,7 +55,10 @@ public final class PlainGate {
         float nn = (float) plot.error.nn + fit.yy + lag * track.northMps * track.northMps;
         float determinant = ee * nn - en * en;
         fit.slot = track.slot;
-        fit.distanceSquared = (fit.east * (fit.east * nn - 2 * fit.north * en) + fit.north * fit.north * ee) / determinant;
-        fit.cost = fit.distanceSquared < Tuning.GATE_SQUARED ? Measurement.cost(fit.distanceSquared, determinant) : Gate.NO_FIT;
+        fit.distanceSquared =
+                (fit.east * (fit.east * nn - 2 * fit.north * en) + fit.north * fit.north * ee) / determinant;
+        fit.cost = fit.distanceSquared < Tuning.GATE_SQUARED
+                ? Measurement.cost(fit.distanceSquared, determinant)
+                : Gate.NO_FIT;
     }
 }

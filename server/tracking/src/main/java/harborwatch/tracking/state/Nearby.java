@@ -36,7 +36,6 @@ public final class Nearby {
     private final int[] numbers = new int[TrackIndex.SEARCHES_AT_ONCE];
     private final IntArrayList slots = new IntArrayList();
     private int runsEnd;
-    
 
     public Nearby(Tracks tracks) {
         this.tracks = tracks;

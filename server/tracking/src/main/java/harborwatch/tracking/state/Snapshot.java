@@ -1,10 +1,9 @@
 package harborwatch.tracking.state;
 
-import harborwatch.tracking.geometry.Box;
 import static java.lang.Float.floatToRawIntBits;
 import static java.lang.Float.intBitsToFloat;
 
-
+import harborwatch.tracking.geometry.Box;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.sensor.Report;
 import java.util.Arrays;
@@ -170,14 +169,15 @@ final class Snapshot {
             float north = (latE7 - words[at + LAT]) * plot.northScale - (short) velocity * metresPerStep;
             float wide = ee + intBitsToFloat(words[at + VARIANCE]);
             float high = nn + intBitsToFloat(words[at + VARIANCE]);
-            float outside =
-                    east * (east * high - 2 * north * en) + north * north * wide - Nearby.MOST_SQUARED * (wide * high - en * en);
+            float outside = east * (east * high - 2 * north * en)
+                    + north * north * wide
+                    - Nearby.MOST_SQUARED * (wide * high - en * en);
             found[end + Nearby.PLOT] = number;
             found[end + Nearby.SLOT] = words[at + SLOT];
             found[end + Nearby.EAST] = floatToRawIntBits(east);
             found[end + Nearby.NORTH] = floatToRawIntBits(north);
             found[end + Nearby.VARIANCE] = words[at + VARIANCE];
-            end += floatToRawIntBits(outside) >> 31 & Nearby.WORDS;
+            end += (floatToRawIntBits(outside) >> 31) & Nearby.WORDS;
         }
         if (end - into.end <= Nearby.WORDS * Nearby.MOST_FOUND) {
             into.end = end;
@@ -201,7 +201,9 @@ final class Snapshot {
             }
             for (int at = runs[run]; at < end; at += WORDS) {
                 into[count] = at;
-                count += ((Math.abs(words[at + LAT] - latE7) - halfLatE7) & (Math.abs(words[at + LON] - lonE7) - halfLonE7)) >>> 31;
+                count += ((Math.abs(words[at + LAT] - latE7) - halfLatE7)
+                                & (Math.abs(words[at + LON] - lonE7) - halfLonE7))
+                        >>> 31;
             }
         }
         return count;
@@ -225,6 +227,6 @@ final class Snapshot {
     }
 
     private static int hash(int band, int column) {
-        return (band * 0x9E3779B1 >>> 8) + column;
+        return ((band * 0x9E3779B1) >>> 8) + column;
     }
 }

@@ -138,7 +138,7 @@ public final class Transponder {
 
     /** See {@code Prefetch}. */
     public int fetch() {
-        return (int) heardMs + Float.floatToRawIntBits(intervalS) +  (fix == null ? 0 : fix.latE7());
+        return (int) heardMs + Float.floatToRawIntBits(intervalS) + (fix == null ? 0 : fix.latE7());
     }
 
     /** True if it should have been heard again by a time. */

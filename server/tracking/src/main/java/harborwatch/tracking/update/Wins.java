@@ -1,14 +1,13 @@
 package harborwatch.tracking.update;
 
-import java.util.Arrays;
-import harborwatch.tracking.track.Contest;
-
 import harborwatch.tracking.filtering.Trails;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** A batch of reports with the tracks that have won them, whose state is fetched together before any is applied. */
 public final class Wins {
