@@ -14,6 +14,8 @@ const RETRY_MS = 250;
 const CANDIDATES = 3;
 /** How long each of an area's homes has to itself, before the next node is asked too. */
 const HEAD_START_MS = 200;
+/** The homes are first asked to decline if they serve only other areas, and then only if they are full. */
+const CONDITIONS = ['&if_near=true&if_room=true', '&if_room=true'];
 
 /** Opens a node's view, and rejects if the node refuses. */
 export type OpenView = (node: string, query: string, signal: AbortSignal) => Promise<ReadableStream<Uint8Array>>;
@@ -110,7 +112,7 @@ export class Link {
     const attempt = new AbortController();
     const giveUpAfter = (ms: number, reason: string) => setTimeout(() => attempt.abort(new Error(reason)), ms);
     const waiting = giveUpAfter(WAITING_MS, 'The node has no picture to give.');
-    let silence = giveUpAfter(patienceMs + homes.length * HEAD_START_MS, 'No node answers.');
+    let silence = giveUpAfter(patienceMs + CONDITIONS.length * homes.length * HEAD_START_MS, 'No node answers.');
     try {
       const { node, reader } = await this.firstToAnswer(
         homes,
@@ -164,21 +166,24 @@ export class Link {
     query: string,
     signal: AbortSignal,
   ): Promise<Stream> {
-    const tries = [...homes, ...candidates].map((node) => ({ node, lost: new AbortController() }));
+    const conditional = CONDITIONS.flatMap((condition) => homes.map((node) => ({ node, condition })));
+    const tries = [...conditional, ...candidates.map((node) => ({ node, condition: '' }))].map((each) => ({
+      ...each,
+      lost: new AbortController(),
+    }));
     let turn: Promise<unknown> = Promise.resolve();
-    const answers = tries.map(({ node, lost }, index) => {
-      const isHome = index < homes.length;
+    const answers = tries.map(({ node, condition, lost }) => {
       const over = AbortSignal.any([signal, lost.signal]);
       const opened = turn.then(() => {
         over.throwIfAborted();
-        return this.open(node, isHome ? `${query}&if_room=true` : query, over);
+        return this.open(node, query + condition, over);
       });
-      if (isHome) turn = turn.then(() => failedOrLate(opened));
+      if (condition !== '') turn = turn.then(() => failedOrLate(opened));
       return opened.then((body) => ({ node, lost, reader: body.getReader() }));
     });
     // A home's reason for declining is not the officer's concern.
     const winner = await Promise.any(answers).catch((error: unknown) => {
-      throw new AggregateError((error as AggregateError).errors.slice(homes.length));
+      throw new AggregateError((error as AggregateError).errors.slice(conditional.length));
     });
     for (const { lost } of tries) if (lost !== winner.lost) lost.abort();
     return winner;

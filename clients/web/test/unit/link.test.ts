@@ -136,7 +136,7 @@ test('a view goes to the first home that has room, and to the next when that and
   const health = { ...all('well'), [FIRST]: 'full' as Health };
   const { link, streams, failures, longestGapMs } = watching(health, PORT);
   await vi.advanceTimersByTimeAsync(3000);
-  expect([[...streams], failures]).toEqual([[`${SECOND}?here&if_room=true`], []]);
+  expect([[...streams], failures]).toEqual([[`${SECOND}?here&if_near=true&if_room=true`], []]);
 
   health[FIRST] = health[SECOND] = 'frozen';
   await vi.advanceTimersByTimeAsync(10_000);

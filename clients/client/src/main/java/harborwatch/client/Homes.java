@@ -14,6 +14,9 @@ final class Homes {
     /** Asks a node to decline a view if it has many already. */
     static final String IF_ROOM = "&if_room=true";
 
+    /** The same, and also if it serves only other areas. The first view of an area so finds a node of its own, while there is one. */
+    static final String IF_NEAR = "&if_near=true" + IF_ROOM;
+
     private static final int MOST = 3;
     private static final int AREA_WIDTH_E7 = 60_000_000;
     private static final int AREA_HEIGHT_E7 = 80_000_000;

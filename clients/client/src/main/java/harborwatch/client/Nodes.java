@@ -186,11 +186,16 @@ final class Nodes {
     /** Like {@link #soonestToAnswer}, but begins with the {@link Homes} of a box, each of which may decline. */
     <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Consumer<T> discard) throws IOException {
         probeFailed();
-        Call<T> ifRoom = node -> {
+        Set<URI> declined = ConcurrentHashMap.newKeySet();
+        ViewCall<T> mayDecline = (node, options) -> {
+            if (!options.equals(Homes.IF_NEAR) && !declined.contains(node)) {
+                throw new IOException("it has not answered");
+            }
             try {
-                return call.on(node, Homes.IF_ROOM);
+                return call.on(node, options);
             } catch (BusyException | RefusedException e) {
-                // 0.13.0 does not know the option. Any other refusal comes again without it.
+                // 0.13.0 does not know the options. Any other refusal comes again without them.
+                declined.add(node);
                 throw new DeclinedException(e);
             }
         };
@@ -198,7 +203,9 @@ final class Nodes {
         List<URI> well = all.stream().filter(node -> !failed.containsKey(node)).toList();
         var order = new ArrayList<Attempt<T>>();
         if (well.size() > 1) {
-            Homes.of(box, well).forEach(node -> order.add(new Attempt<>(node, ifRoom)));
+            for (String options : List.of(Homes.IF_NEAR, Homes.IF_ROOM)) {
+                Homes.of(box, well).forEach(home -> order.add(new Attempt<>(home, node -> mayDecline.on(node, options))));
+            }
         }
         all.forEach(each -> order.add(new Attempt<>(each, node -> call.on(node, ""))));
         return soonestOf(order, headStart, discard);

@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import java.util.Set;
 import static harborwatch.client.FakeNode.reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,12 +34,16 @@ class HomesTest {
     /** How a node answers a view that it may decline. */
     private final Map<URI, Integer> statusIfRoom = new ConcurrentHashMap<>();
 
+    private final Set<URI> servingElsewhere = ConcurrentHashMap.newKeySet();
     private volatile int status = 200;
 
     HomesTest() {
         fakes.forEach(fake -> fake.on("/v1/view", exchange -> {
             boolean mayDecline = exchange.getRequestURI().getQuery().endsWith(Homes.IF_ROOM);
             int answer = mayDecline ? statusIfRoom.getOrDefault(fake.url(), status) : status;
+            if (servingElsewhere.contains(fake.url()) && exchange.getRequestURI().getQuery().endsWith(Homes.IF_NEAR)) {
+                answer = 429;
+            }
             reply(exchange, answer, answer == 200 ? fake.url() + "\n" : "{\"error\":\"no\"}");
         }));
     }
@@ -77,6 +82,17 @@ class HomesTest {
             assertThat(serverOf(client, PORT)).isEqualTo(homes.get(1));
 
             statusIfRoom.clear();
+            assertThat(serverOf(client, PORT)).isEqualTo(homes.getFirst());
+        }
+    }
+
+    @Test
+    void anAreaGetsAHomeOfItsOwnIfOneIsFreeAndElseSharesTheFirst() throws IOException {
+        try (var client = new HarborClient(urls, "t")) {
+            servingElsewhere.addAll(homes.subList(0, 2));
+            assertThat(serverOf(client, PORT)).isEqualTo(homes.get(2));
+
+            servingElsewhere.addAll(homes);
             assertThat(serverOf(client, PORT)).isEqualTo(homes.getFirst());
         }
     }

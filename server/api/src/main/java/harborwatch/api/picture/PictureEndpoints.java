@@ -21,16 +21,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The update stream, views and the current tracks. */
 public final class PictureEndpoints implements Endpoints {
-    /** Above this, frames thin out so much that another node had better mirror the area too. One thread makes them all. */
-    private static final int ROOM_FOR_VIEWS =
-            160 * Math.min(4, Runtime.getRuntime().availableProcessors());
-
     private final Picture picture;
-    private final AtomicInteger openViews = new AtomicInteger();
+    private final OpenViews openViews = new OpenViews();
     private final Compressor compressor = new Compressor();
     private final TrackReplies replies = new TrackReplies(compressor);
 
@@ -82,11 +77,8 @@ public final class PictureEndpoints implements Endpoints {
         if (query.coarse() && !query.binary()) {
             throw new ApiException(400, "coarse needs format=binary");
         }
-        if (Params.flag(request, "if_room") && openViews.get() >= ROOM_FOR_VIEWS) {
-            throw new ApiException(429, "this node has many views already; ask another, or leave out if_room");
-        }
-        openViews.incrementAndGet();
-        request.addEndHandler(_ -> openViews.decrementAndGet());
+        openViews.add(query.box(), Params.flag(request, "if_room"), Params.flag(request, "if_near"));
+        request.addEndHandler(_ -> openViews.remove(query.box()));
         picture.subscribe(query, subscriber(request, outlet, query.binary()));
     }
 

@@ -61,6 +61,10 @@ paths:
           in: query
           description: A node that has many views already answers 429, so that the client can ask another.
           schema: {type: boolean, default: false}
+        - name: if_near
+          in: query
+          description: A node whose views are all over 3 degrees from this one answers 429 too.
+          schema: {type: boolean, default: false}
         - {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
         - name: compress
           in: query
