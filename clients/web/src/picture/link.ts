@@ -1,4 +1,5 @@
 import type { Bbox } from '../geo/mercator';
+import { isAnswer } from '../server/request';
 import { MessageSplitter } from './bytes';
 import { FrameDecoder, type Frame } from './frames';
 import { homesOf } from './homes';
@@ -14,6 +15,8 @@ const RETRY_MS = 250;
 const CANDIDATES = 3;
 /** How long each of an area's homes has to itself, before the next node is asked too. */
 const HEAD_START_MS = 200;
+/** A home that gave no answer may be behind a firewall, and must not hold up every pan. */
+const SHUNNED_MS = 60_000;
 /** The homes are first asked to decline if they serve only other areas, and then only if they are full. */
 const CONDITIONS = ['&if_near=true&if_room=true', '&if_room=true'];
 
@@ -35,6 +38,7 @@ interface Stream {
 export class Link {
   nodes: readonly string[];
   private readonly lag = new LagWatch();
+  private readonly shunnedUntilMs = new Map<string, number>();
   private session?: AbortController;
   private wanted?: { query: string; box?: Bbox };
   /** False behind a balanced address, from where the nodes' own may be out of reach. */
@@ -96,7 +100,8 @@ export class Link {
   }
 
   private homesAmong(nodes: readonly string[]): string[] {
-    return this.wanted?.box && this.reachesNodes ? homesOf(this.wanted.box, nodes) : [];
+    const homes = this.wanted?.box && this.reachesNodes ? homesOf(this.wanted.box, nodes) : [];
+    return homes.filter((node) => performance.now() >= (this.shunnedUntilMs.get(node) ?? 0));
   }
 
   /** Reads from the first candidate to answer, until it fails. */
@@ -171,13 +176,16 @@ export class Link {
       ...each,
       lost: new AbortController(),
     }));
+    const silent = new Set<string>();
     let turn: Promise<unknown> = Promise.resolve();
     const answers = tries.map(({ node, condition, lost }) => {
       const over = AbortSignal.any([signal, lost.signal]);
       const opened = turn.then(() => {
         over.throwIfAborted();
+        if (condition !== '') silent.add(node);
         return this.open(node, query + condition, over);
       });
+      opened.catch((error: unknown) => isAnswer(error) && silent.delete(node));
       if (condition !== '') turn = turn.then(() => failedOrLate(opened));
       return opened.then((body) => ({ node, lost, reader: body.getReader() }));
     });
@@ -186,6 +194,7 @@ export class Link {
       throw new AggregateError((error as AggregateError).errors.slice(conditional.length));
     });
     for (const { lost } of tries) if (lost !== winner.lost) lost.abort();
+    for (const node of silent) if (node !== winner.node) this.shunnedUntilMs.set(node, performance.now() + SHUNNED_MS);
     return winner;
   }
 

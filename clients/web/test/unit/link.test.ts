@@ -155,3 +155,11 @@ test('behind a balanced address, no home is asked', async () => {
   await vi.advanceTimersByTimeAsync(3000);
   expect([...streams]).toEqual(['proxy?here']);
 });
+
+test('homes that are out of reach hold up only the first view', async () => {
+  const { link, streams } = watching({ ...all('frozen'), f: 'well' }, PORT, 'f');
+  await vi.advanceTimersByTimeAsync(3000);
+  link.watch('there', PORT);
+  await vi.advanceTimersByTimeAsync(1);
+  expect([...streams]).toEqual(['f?there']);
+});

@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import java.util.Set;
 import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -158,10 +158,14 @@ public final class Follower implements AutoCloseable {
 
     private Connection connect(@Nullable URI preferred, Duration headStart) throws IOException {
         Bbox box = source.box();
-        Consumer<Connection> discard = late -> late.reply.wire().close();
-        return box == null || preferred != null
-                ? nodes.soonestToAnswer(preferred, node -> connect(node, ""), headStart, discard)
-                : nodes.soonestToShow(box, this::connect, headStart, discard);
+        if (box != null && preferred == null) {
+            return nodes.soonestToShow(box, this::connect, headStart, Connection::reply);
+        }
+        Connection connection = nodes.soonestToAnswer(preferred, node -> connect(node, ""), headStart, late -> late.reply.wire().close());
+        if (box != null) {
+            nodes.bringHome(box, connection.reply, Set.of());
+        }
+        return connection;
     }
 
     private Connection connect(URI node, String options) throws IOException, InterruptedException {

@@ -170,7 +170,8 @@ public final class HarborClient implements AutoCloseable {
     }
 
     /**
-     * Like {@link #open(String, Duration)}, for the bytes of a view, from the node that serves that area.
+     * Like {@link #open(String, Duration)}, for the bytes of a view, from the node that serves that area. If another has
+     * to stand in, a read fails once that node is back. Then open the view again.
      *
      * @param options the rest of the query, as in {@code format=binary&coarse=true}
      */
@@ -180,7 +181,7 @@ public final class HarborClient implements AutoCloseable {
                         box,
                         (node, more) -> nodes.open(node, path + more, patience),
                         patience,
-                        late -> late.wire().close())
+                        reply -> reply)
                 .body();
     }
 

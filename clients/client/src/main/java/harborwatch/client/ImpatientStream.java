@@ -22,7 +22,8 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
     private enum End {
         NOT_YET,
         WHOLE,
-        BROKEN
+        BROKEN,
+        LEFT
     }
 
     private record Arrival(List<ByteBuffer> buffers, End end) {}
@@ -34,6 +35,7 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
     private Duration patience;
     private boolean isEndless;
     private boolean ended;
+    private volatile boolean isClosed;
     private long waitedNanos;
 
     ImpatientStream(Duration patience, Runnable onFailure) {
@@ -48,6 +50,15 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     void setPatience(Duration patience) {
         this.patience = patience;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** From any thread: reads fail after what has come so far. That says nothing of the node. */
+    void breakOff() {
+        arrivals.add(new Arrival(List.of(), End.LEFT));
     }
 
     /** How long reads have blocked since the last call. */
@@ -78,6 +89,7 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
 
     @Override
     public void close() {
+        isClosed = true;
         var _ = subscription.thenAccept(Flow.Subscription::cancel);
     }
 
@@ -120,6 +132,9 @@ final class ImpatientStream extends InputStream implements Flow.Subscriber<List<
             if (arrival == null) {
                 onFailure.run();
                 throw new HttpTimeoutException("silent for " + patience.toMillis() + " ms");
+            }
+            if (arrival.end == End.LEFT) {
+                throw new IOException("the stream should move to another node");
             }
             if (arrival.end == End.BROKEN || (arrival.end == End.WHOLE && isEndless)) {
                 onFailure.run();

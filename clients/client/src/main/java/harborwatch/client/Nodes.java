@@ -1,5 +1,7 @@
 package harborwatch.client;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import harborwatch.model.Bbox;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,6 +48,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Nodes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CALM = Duration.ofMillis(300);
     private static final int ASKED_AT_ONCE = 3;
     private static final Executor AFTER_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
@@ -70,7 +73,7 @@ final class Nodes {
     }
 
     /** An endless reply: its bytes as they come, and the same decoded. Closing the latter closes both. */
-    record Endless(ImpatientStream wire, InputStream body) {}
+    record Endless(URI node, ImpatientStream wire, InputStream body) {}
 
     private final HttpClient http;
     private final Supplier<String> token;
@@ -87,6 +90,8 @@ final class Nodes {
     private final Set<URI> probing = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
     private Set<URI> listed = new HashSet<>();
+    /** The least time between looks at a view's home. They are spread, so that screens return a few at a time. */
+    volatile long awayFromHomeMs = 5_000;
 
     Nodes(HttpClient http, List<URI> addresses, String token) {
         this(http, addresses, () -> token);
@@ -184,7 +189,7 @@ final class Nodes {
     }
 
     /** Like {@link #soonestToAnswer}, but begins with the {@link Homes} of a box, each of which may decline. */
-    <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Consumer<T> discard) throws IOException {
+    <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Function<T, Endless> replyOf) throws IOException {
         probeFailed();
         Set<URI> declined = ConcurrentHashMap.newKeySet();
         ViewCall<T> mayDecline = (node, options) -> {
@@ -208,7 +213,34 @@ final class Nodes {
             }
         }
         all.forEach(each -> order.add(new Attempt<>(each, node -> call.on(node, ""))));
-        return soonestOf(order, headStart, discard);
+        T answer = soonestOf(order, headStart, late -> replyOf.apply(late).wire().close());
+        bringHome(box, replyOf.apply(answer), declined);
+        return answer;
+    }
+
+    /** Breaks a view off once a better home for it is well again. Else one bad moment would scatter an area's screens for good. */
+    void bringHome(Bbox box, Endless view, Set<URI> declined) {
+        Homes.of(box, known).stream()
+                .filter(home -> !declined.contains(home))
+                .findFirst()
+                .filter(home -> !home.equals(view.node))
+                .ifPresent(home -> breakOffOnceCalm(view.wire, home));
+    }
+
+    private void breakOffOnceCalm(ImpatientStream view, URI home) {
+        long delayMs = ThreadLocalRandom.current().nextLong(awayFromHomeMs, 3 * awayFromHomeMs);
+        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS).execute(() -> {
+            if (!view.isClosed()) {
+                var _ = readersLagMs(home, CALM).whenComplete((lagMs, failure) -> {
+                    if (failure == null && lagMs < CALM.toMillis()) {
+                        onSuccess(home);
+                        view.breakOff();
+                    } else {
+                        breakOffOnceCalm(view, home);
+                    }
+                });
+            }
+        });
     }
 
     private <T> T soonestOf(List<Attempt<T>> order, Duration headStart, Consumer<T> discard) throws IOException {
@@ -326,7 +358,7 @@ final class Nodes {
         ImpatientStream stream = reply.body();
         stream.expectNoEnd();
         try {
-            return new Endless(stream, Gzip.decode(reply.headers(), stream));
+            return new Endless(node, stream, Gzip.decode(reply.headers(), stream));
         } catch (IOException e) {
             stream.close();
             throw e;
@@ -410,22 +442,17 @@ final class Nodes {
                 .filter(other -> !other.equals(node))
                 .limit(ASKED_AT_ONCE)
                 .forEach(other -> {
-                    var _ = sendAsync(
-                                    () -> HttpRequest.newBuilder(HarborClient.under(other, "/readyz"))
-                                            .build(),
-                                    PROBE_TIMEOUT)
-                            .thenAccept(reply -> {
-                                if (isSuccess(reply)
-                                        && JsonMapper.shared()
-                                                        .readTree(reply.body())
-                                                        .path("readers_lag_ms")
-                                                        .asLong(0)
-                                                < lagMs) {
-                                    found.complete(other);
-                                }
-                            });
+                    var _ = readersLagMs(other, PROBE_TIMEOUT).thenApply(itsLagMs -> itsLagMs < lagMs && found.complete(other));
                 });
         return found;
+    }
+
+    /** The largest number for a node that is not ready. */
+    private CompletableFuture<Long> readersLagMs(URI node, Duration timeout) {
+        return sendAsync(() -> HttpRequest.newBuilder(HarborClient.under(node, "/readyz")).build(), timeout)
+                .thenApply(reply -> isSuccess(reply)
+                        ? JsonMapper.shared().readTree(reply.body()).path("readers_lag_ms").asLong(0)
+                        : Long.MAX_VALUE);
     }
 
     boolean hasSeveral() {

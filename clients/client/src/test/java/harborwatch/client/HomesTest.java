@@ -1,5 +1,7 @@
 package harborwatch.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.net.http.HttpClient;
 import java.util.Set;
 import static harborwatch.client.FakeNode.reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -95,6 +97,23 @@ class HomesTest {
             servingElsewhere.addAll(homes);
             assertThat(serverOf(client, PORT)).isEqualTo(homes.getFirst());
         }
+    }
+
+    @Test
+    void aViewOnAStandInIsBrokenOffOnceItsHomeIsCalm() throws IOException {
+        var nodes = new Nodes(HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), urls, "t");
+        nodes.awayFromHomeMs = 10;
+        var looks = new AtomicInteger();
+        FakeNode home = fakes.get(urls.indexOf(homes.getFirst()));
+        home.on("/readyz", exchange -> reply(exchange, 200, "{\"readers_lag_ms\":%d}".formatted(looks.incrementAndGet() < 4 ? 900 : 0)));
+        fakes.forEach(fake -> fake.on("/endless", exchange -> exchange.sendResponseHeaders(fake == home ? 503 : 200, fake == home ? -1 : 0)));
+        Duration patience = Duration.ofSeconds(50);
+
+        Nodes.Endless view = nodes.soonestToShow(PORT, (node, _) -> nodes.open(node, "/endless", patience), patience, reply -> reply);
+
+        assertThat(view.node()).isEqualTo(homes.get(1));
+        assertThatThrownBy(() -> view.body().read()).hasMessageContaining("should move");
+        assertThat(looks).hasValueGreaterThanOrEqualTo(4);
     }
 
     /** 0.13.0 answers 400. */
