@@ -5,13 +5,13 @@ import type { Sector } from '../../src/server/shapes';
 import type { WatchList } from '../../src/state/watch-lists';
 import type { Zone } from '../../src/state/zones';
 import { wordsOf } from '../rig/alerts';
-import { click, Desk, LAPTOP, soon, textOf } from '../rig/desk';
+import { click, Desk, LAPTOP, soon, textOf, withoutHomes } from '../rig/desk';
 import { circle, saveZones } from '../rig/zones';
 
 const desk = new Desk(3);
 
 async function openAreas(lat: number, node = 1): Promise<Page> {
-  const page = await desk.open(`at=${lat},20,12`, await desk.profile(LAPTOP), node);
+  const page = await desk.open(`at=${lat},20,12`, await withoutHomes(await desk.profile(LAPTOP)), node);
   await click(page, 'Areas');
   return page;
 }

@@ -1,7 +1,7 @@
 /** Five nodes, so that one shard can be lost while the others go on. */
 import { expect, test } from 'vitest';
 import type { Cluster } from '../../src/server/shapes';
-import { click, Desk, exported, levelOf, soon, textOf } from '../rig/desk';
+import { click, Desk, exported, levelOf, soon, textOf, withoutHomes } from '../rig/desk';
 import { Tunnel } from '../rig/tunnel';
 
 const desk = new Desk(5, '--set', 'copies=3');
@@ -22,10 +22,17 @@ test('six windows all raise an alarm, on the node that served them and on anothe
   }
 });
 
+test('the pages of one area meet on one node, whichever served them', async () => {
+  const pages = [await desk.open('at=-33,-71,12', undefined, 2), await desk.open('at=-33.4,-71.3,11', undefined, 4)];
+  const nodes = async () => new Set(await Promise.all(pages.map((page) => textOf(page, '.link .node')()))).size;
+  await soon(nodes).toBe(1);
+  for (const page of pages) await soon(levelOf(page)).toBe('live');
+});
+
 test('an export goes on to another node when its own fails', async () => {
   await desk.keepReporting({ identity: 'mmsi:240000610', lat: 39, lon: 23 });
   await desk.trackOf('mmsi:240000610');
-  const page = await desk.open('page=playback&at=39,23,12');
+  const page = await desk.open('page=playback&at=39,23,12', await withoutHomes(await desk.profile()));
   await soon(textOf(page, '.playback [role]')).toMatch(/^1 track/);
   await page.route(/\/v1\/(exports|observations)/, (route) =>
     route.request().url().startsWith(desk.cluster.url(1)) ? route.abort() : route.continue(),
@@ -34,7 +41,7 @@ test('an export goes on to another node when its own fails', async () => {
 });
 
 test('with a shard missing, the bar says so and still raises the alarms of the others', async () => {
-  const page = await desk.open('at=39,23,12');
+  const page = await desk.open('at=39,23,12', await withoutHomes(await desk.profile()));
   await soon(levelOf(page)).toBe('live');
   const { shards, controller } = await desk.cluster.read<Cluster & { controller: { replicas: number[] } }>(
     '/v1/cluster',

@@ -3,7 +3,7 @@ import { setTimeout as delay } from 'node:timers/promises';
 import type { BrowserContext, Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import { NODES } from '../rig/cluster';
-import { click, Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
+import { click, Desk, LAPTOP, levelOf, soon, textOf, withoutHomes } from '../rig/desk';
 import { CLIENT, Keycloak, PASSWORD } from '../rig/keycloak';
 
 const desk = new Desk(3);
@@ -211,7 +211,7 @@ test('a partner gets nothing from outside its area, from any endpoint', async ()
 });
 
 test('a watch goes on without the provider and without its node, but a person who is disabled is out', async () => {
-  const page = await signInAs('watcher', 2);
+  const page = await signInAs('watcher', 2, await withoutHomes(await desk.profile(LAPTOP)));
   await soon(levelOf(page)).toBe('live');
   const token = await tokenOf(page);
 

@@ -41,6 +41,12 @@ export const isInSight = (element: Locator) => () =>
 export const overflowOf = (page: Page, selector: string) =>
   page.locator(selector).evaluate((panel) => panel.scrollWidth - panel.clientWidth);
 
+/** Its pages stay on the node that served them until that fails, for a test that hurts or counts on that node. */
+export async function withoutHomes(profile: BrowserContext): Promise<BrowserContext> {
+  await profile.route(/if_room=true/, (route) => route.abort());
+  return profile;
+}
+
 export class Desk {
   readonly cluster: Cluster;
   private browser?: Browser;

@@ -106,7 +106,10 @@ class HomesTest {
         var looks = new AtomicInteger();
         FakeNode home = fakes.get(urls.indexOf(homes.getFirst()));
         home.on("/readyz", exchange -> reply(exchange, 200, "{\"readers_lag_ms\":%d}".formatted(looks.incrementAndGet() < 4 ? 900 : 0)));
-        fakes.forEach(fake -> fake.on("/endless", exchange -> exchange.sendResponseHeaders(fake == home ? 503 : 200, fake == home ? -1 : 0)));
+        fakes.forEach(fake -> fake.on("/endless", exchange -> {
+ exchange.sendResponseHeaders(fake == home ? 503 : 200, fake == home ? -1 : 0);
+ exchange.getResponseBody().flush();
+ }));
         Duration patience = Duration.ofSeconds(50);
 
         Nodes.Endless view = nodes.soonestToShow(PORT, (node, _) -> nodes.open(node, "/endless", patience), patience, reply -> reply);
