@@ -1,6 +1,5 @@
 package harborwatch.client;
 
-import java.util.Set;
 import harborwatch.model.Bbox;
 import harborwatch.model.FormatException;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -161,7 +161,11 @@ public final class Follower implements AutoCloseable {
         if (box != null && preferred == null) {
             return nodes.soonestToShow(box, this::connect, headStart, Connection::reply);
         }
-        Connection connection = nodes.soonestToAnswer(preferred, node -> connect(node, ""), headStart, late -> late.reply.wire().close());
+        Connection connection = nodes.soonestToAnswer(
+                preferred,
+                node -> connect(node, ""),
+                headStart,
+                late -> late.reply.wire().close());
         if (box != null) {
             nodes.bringHome(box, connection.reply, Set.of());
         }

@@ -178,10 +178,7 @@ public final class HarborClient implements AutoCloseable {
     public InputStream openView(Bbox box, String options, Duration patience) throws IOException {
         String path = "/v1/view?bbox=" + box.text() + (options.isEmpty() ? "" : "&" + options);
         return nodes.soonestToShow(
-                        box,
-                        (node, more) -> nodes.open(node, path + more, patience),
-                        patience,
-                        reply -> reply)
+                        box, (node, more) -> nodes.open(node, path + more, patience), patience, reply -> reply)
                 .body();
     }
 

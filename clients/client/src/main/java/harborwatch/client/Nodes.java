@@ -1,7 +1,5 @@
 package harborwatch.client;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import harborwatch.model.Bbox;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,11 +32,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +189,8 @@ final class Nodes {
     }
 
     /** Like {@link #soonestToAnswer}, but begins with the {@link Homes} of a box, each of which may decline. */
-    <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Function<T, Endless> replyOf) throws IOException {
+    <T> T soonestToShow(Bbox box, ViewCall<T> call, Duration headStart, Function<T, Endless> replyOf)
+            throws IOException {
         probeFailed();
         Set<URI> declined = ConcurrentHashMap.newKeySet();
         ViewCall<T> mayDecline = (node, options) -> {
@@ -209,11 +210,13 @@ final class Nodes {
         var order = new ArrayList<Attempt<T>>();
         if (well.size() > 1) {
             for (String options : List.of(Homes.IF_NEAR, Homes.IF_ROOM)) {
-                Homes.of(box, well).forEach(home -> order.add(new Attempt<>(home, node -> mayDecline.on(node, options))));
+                Homes.of(box, well)
+                        .forEach(home -> order.add(new Attempt<>(home, node -> mayDecline.on(node, options))));
             }
         }
         all.forEach(each -> order.add(new Attempt<>(each, node -> call.on(node, ""))));
-        T answer = soonestOf(order, headStart, late -> replyOf.apply(late).wire().close());
+        T answer =
+                soonestOf(order, headStart, late -> replyOf.apply(late).wire().close());
         bringHome(box, replyOf.apply(answer), declined);
         return answer;
     }
@@ -442,16 +445,23 @@ final class Nodes {
                 .filter(other -> !other.equals(node))
                 .limit(ASKED_AT_ONCE)
                 .forEach(other -> {
-                    var _ = readersLagMs(other, PROBE_TIMEOUT).thenApply(itsLagMs -> itsLagMs < lagMs && found.complete(other));
+                    var _ = readersLagMs(other, PROBE_TIMEOUT)
+                            .thenApply(itsLagMs -> itsLagMs < lagMs && found.complete(other));
                 });
         return found;
     }
 
     /** The largest number for a node that is not ready. */
     private CompletableFuture<Long> readersLagMs(URI node, Duration timeout) {
-        return sendAsync(() -> HttpRequest.newBuilder(HarborClient.under(node, "/readyz")).build(), timeout)
+        return sendAsync(
+                        () -> HttpRequest.newBuilder(HarborClient.under(node, "/readyz"))
+                                .build(),
+                        timeout)
                 .thenApply(reply -> isSuccess(reply)
-                        ? JsonMapper.shared().readTree(reply.body()).path("readers_lag_ms").asLong(0)
+                        ? JsonMapper.shared()
+                                .readTree(reply.body())
+                                .path("readers_lag_ms")
+                                .asLong(0)
                         : Long.MAX_VALUE);
     }
 

@@ -1,8 +1,5 @@
 package harborwatch.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.net.http.HttpClient;
-import java.util.Set;
 import static harborwatch.client.FakeNode.reply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,10 +10,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +43,8 @@ class HomesTest {
         fakes.forEach(fake -> fake.on("/v1/view", exchange -> {
             boolean mayDecline = exchange.getRequestURI().getQuery().endsWith(Homes.IF_ROOM);
             int answer = mayDecline ? statusIfRoom.getOrDefault(fake.url(), status) : status;
-            if (servingElsewhere.contains(fake.url()) && exchange.getRequestURI().getQuery().endsWith(Homes.IF_NEAR)) {
+            if (servingElsewhere.contains(fake.url())
+                    && exchange.getRequestURI().getQuery().endsWith(Homes.IF_NEAR)) {
                 answer = 429;
             }
             reply(exchange, answer, answer == 200 ? fake.url() + "\n" : "{\"error\":\"no\"}");
@@ -101,18 +102,23 @@ class HomesTest {
 
     @Test
     void aViewOnAStandInIsBrokenOffOnceItsHomeIsCalm() throws IOException {
-        var nodes = new Nodes(HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), urls, "t");
+        var nodes = new Nodes(
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), urls, "t");
         nodes.awayFromHomeMs = 10;
         var looks = new AtomicInteger();
         FakeNode home = fakes.get(urls.indexOf(homes.getFirst()));
-        home.on("/readyz", exchange -> reply(exchange, 200, "{\"readers_lag_ms\":%d}".formatted(looks.incrementAndGet() < 4 ? 900 : 0)));
+        home.on(
+                "/readyz",
+                exchange -> reply(
+                        exchange, 200, "{\"readers_lag_ms\":%d}".formatted(looks.incrementAndGet() < 4 ? 900 : 0)));
         fakes.forEach(fake -> fake.on("/endless", exchange -> {
- exchange.sendResponseHeaders(fake == home ? 503 : 200, fake == home ? -1 : 0);
- exchange.getResponseBody().flush();
- }));
+            exchange.sendResponseHeaders(fake == home ? 503 : 200, fake == home ? -1 : 0);
+            exchange.getResponseBody().flush();
+        }));
         Duration patience = Duration.ofSeconds(50);
 
-        Nodes.Endless view = nodes.soonestToShow(PORT, (node, _) -> nodes.open(node, "/endless", patience), patience, reply -> reply);
+        Nodes.Endless view = nodes.soonestToShow(
+                PORT, (node, _) -> nodes.open(node, "/endless", patience), patience, reply -> reply);
 
         assertThat(view.node()).isEqualTo(homes.get(1));
         assertThatThrownBy(() -> view.body().read()).hasMessageContaining("should move");

@@ -2,8 +2,8 @@ package harborwatch.api.picture;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import harborwatch.services.ApiException;
 import harborwatch.model.Bbox;
+import harborwatch.services.ApiException;
 
 /** A node's views, by which it declines those that a client could better open on another. Thread-safe. */
 final class OpenViews {
@@ -25,7 +25,9 @@ final class OpenViews {
         if (ifRoom && boxes.size() >= ROOM) {
             throw new ApiException(429, "this node has many views already; ask another, or leave out if_room");
         }
-        if (ifNear && !boxes.isEmpty() && boxes.elementSet().stream().noneMatch(box.widenedBy(NEAR_DEGREES)::intersects)) {
+        if (ifNear
+                && !boxes.isEmpty()
+                && boxes.elementSet().stream().noneMatch(box.widenedBy(NEAR_DEGREES)::intersects)) {
             throw new ApiException(429, "this node's views are all elsewhere; ask another, or leave out if_near");
         }
         boxes.add(box);
