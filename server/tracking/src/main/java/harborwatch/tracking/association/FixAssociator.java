@@ -104,9 +104,9 @@ public final class FixAssociator {
         Course fixBefore = track == null ? null : track.transponder.fix;
         if (track == null) {
             track = births.start(fix, contest.unopposed(0));
-            rivalry.noteBirth(track, fix, gate.candidates(fix));
+            rivalry.noteBirth(track, fix, tracks.vicinity.in(gate.candidates(fix)));
             if (fix.kind == Kind.DRONE) {
-                Encounters.noteLaunch(track, gate.candidates(fix), tracks);
+                Encounters.noteLaunch(track, tracks.vicinity.in(gate.candidates(fix)), tracks);
             }
         } else if (!isRelayed) {
             rivalry.noteTurn(track, fix);

@@ -1,12 +1,9 @@
 package harborwatch.tracking.corrections;
 
-import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.edges.RollCalls;
-import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
@@ -18,7 +15,6 @@ import harborwatch.tracking.track.Track;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,12 +135,6 @@ public final class Muster {
     }
 
     private List<Track> around(int latE7, int lonE7, double radiusM) {
-        var reach = new Measurement().spread(square(radiusM), 0, square(radiusM));
-        return tracks.index
-                .near(new Position().set(latE7, lonE7), clock.nowMs(), reach, 1)
-                .intStream()
-                .mapToObj(tracks::at)
-                .filter(Objects::nonNull)
-                .toList();
+        return tracks.vicinity.at(latE7, lonE7, clock.nowMs(), radiusM);
     }
 }

@@ -9,8 +9,6 @@ import harborwatch.model.Correction.Target;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tuning;
-import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Counterparts;
 import harborwatch.tracking.rows.Changes;
@@ -68,8 +66,6 @@ public final class Ghosts {
     private final RollCalls rollCalls;
     private final Int2ObjectMap<Message> messages = new Int2ObjectOpenHashMap<>();
     private final List<Track> announced = new ArrayList<>();
-    private final Position place = new Position();
-    private final Measurement alertReach = new Measurement().spread(ALERT_M * ALERT_M, 0, ALERT_M * ALERT_M);
     private final IntArrayList knownSlots = new IntArrayList();
 
     /** What is being gathered for one neighbour. Each track has a row, and the time until its next. */
@@ -300,13 +296,7 @@ public final class Ghosts {
 
     /** The ghost's owner may have shown it without knowing of ours. */
     private void alertTracksNear(Track ghost, long timeMs) {
-        IntArrayList slots = tracks.index.near(ghost.positionAt(timeMs, place), timeMs, alertReach, 1);
-        for (int i = 0; i < slots.size(); i++) {
-            Track track = tracks.at(slots.getInt(i));
-            if (track != null) {
-                tracks.timers.alert(track);
-            }
-        }
+        tracks.vicinity.of(ghost, timeMs, ALERT_M).forEach(tracks.timers::alert);
     }
 
     /** Shows a neighbour our track with the identity of one of its own, wherever the two are. */

@@ -6,7 +6,6 @@ import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.pairs.Pair;
-import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.pairs.SteadyCourse;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
@@ -14,7 +13,6 @@ import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +42,11 @@ public final class Company {
     private final Tracks tracks;
     private final Sensors sensors;
     private final Changes changes;
-    private final Room room;
 
     Company(Tracks tracks, Sensors sensors, Changes changes) {
         this.tracks = tracks;
         this.sensors = sensors;
         this.changes = changes;
-        room = new Room(tracks);
     }
 
     /** True if no track stands for a casualty's companion, so that a plot which it wins alone may be that one's. */
@@ -130,10 +126,8 @@ public final class Company {
     private @Nullable Track nearestCompanion(Track casualty) {
         Track nearest = null;
         double nearestM = reachM(casualty);
-        IntArrayList around = room.around(casualty, nearestM);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && gapM(casualty, other) < nearestM && isSecondObject(casualty, other)) {
+        for (Track other : tracks.vicinity.of(casualty, nearestM)) {
+            if (gapM(casualty, other) < nearestM && isSecondObject(casualty, other)) {
                 nearestM = gapM(casualty, other);
                 nearest = other;
             }

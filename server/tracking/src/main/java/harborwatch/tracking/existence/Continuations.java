@@ -14,7 +14,6 @@ import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.pairs.Pasts;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the track of which a trail of late reports is a piece: one that was, or could have been, at both its ends. */
@@ -44,15 +43,12 @@ final class Continuations {
     Track find(Track piece, Trail trail) {
         var first = new End(piece.timeOf(trail.timeMs(0)), trail.latE7(0), trail.lonE7(0), trail.variance(0));
         var last = new End(piece.timeMs, piece.latE7, piece.lonE7, square(piece.errM));
-        double reach = square(SEARCH_M + SEARCH_S * piece.speedMps());
+        double reachM = SEARCH_M + SEARCH_S * piece.speedMps();
         Track best = null;
         double least = HIGHEST_COST;
         for (End end : new End[] {first, last}) {
-            IntArrayList slots =
-                    tracks.index.near(position.set(end.latE7, end.lonE7), end.timeMs, gap.spread(reach, 0, reach), 1);
-            for (int i = 0; i < slots.size(); i++) {
-                Track other = tracks.at(slots.getInt(i));
-                if (other != null && mayBeOneObject(piece, other) && !pasts.areTwo(piece, other)) {
+            for (Track other : tracks.vicinity.at(end.latE7, end.lonE7, end.timeMs, reachM)) {
+                if (mayBeOneObject(piece, other) && !pasts.areTwo(piece, other)) {
                     double cost = costOfPassing(other, first) + costOfPassing(other, last);
                     if (cost < least) {
                         least = cost;

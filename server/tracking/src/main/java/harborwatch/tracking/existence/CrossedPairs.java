@@ -7,12 +7,10 @@ import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Pair;
-import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A far radar knows a ship's range well and its bearing badly. The ranges of two ships from two such radars cross in four
@@ -39,14 +37,12 @@ public final class CrossedPairs {
 
     private final Tracks tracks;
     private final Changes changes;
-    private final Room room;
     private final Pair pair;
     private final Position place = new Position();
 
     public CrossedPairs(Tracks tracks, Changes changes) {
         this.tracks = tracks;
         this.changes = changes;
-        room = new Room(tracks);
         pair = new Pair(tracks);
     }
 
@@ -76,10 +72,8 @@ public final class CrossedPairs {
     }
 
     private void findPartner(Track track, Report plot, double errorM) {
-        IntArrayList around = room.around(track, FURTHEST_ERRORS * errorM);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other == null || other == track || !mayBeCrossed(other)) {
+        for (Track other : tracks.vicinity.of(track, FURTHEST_ERRORS * errorM)) {
+            if (other == track || !mayBeCrossed(other)) {
                 continue;
             }
             Measurement gap = pair.of(track, other).gap;

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Height;
@@ -21,7 +22,6 @@ import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,6 @@ final class Distinctness {
     private final AwakeClock clock;
     private final Pair pair;
     private final Room room;
-    private final Room farRoom;
     private final StationKeeping stationKeeping;
 
     Distinctness(Tracks tracks) {
@@ -80,12 +79,11 @@ final class Distinctness {
         clock = tracks.clock;
         pair = new Pair(tracks);
         room = new Room(tracks);
-        farRoom = new Room(tracks);
         stationKeeping = new StationKeeping(tracks);
     }
 
     /** Doubts a live track, or those of its neighbours that are weaker. Returns true if it has found any such pair. */
-    boolean review(Track track, IntArrayList near) {
+    boolean review(Track track, List<Track> near) {
         if (track.isMoored() || track.isBeacon()) {
             return false;
         }
@@ -94,11 +92,10 @@ final class Distinctness {
             return false;
         }
         double reachM = farReachM(track);
-        IntArrayList around = reachM > 0 ? farRoom.around(track, reachM) : near;
+        List<Track> around = reachM > 0 ? tracks.vicinity.of(track, reachM) : near;
         boolean hasFound = false;
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            Track weaker = other != null && mayBeOne(track, other) ? weakerOf(track, other) : null;
+        for (Track other : around) {
+            Track weaker = mayBeOne(track, other) ? weakerOf(track, other) : null;
             if (weaker != null && weaker.isGhost()) {
                 // Its own shard has no cause to look while it is at ease.
                 weaker = weaker.isAtEase ? track : null;

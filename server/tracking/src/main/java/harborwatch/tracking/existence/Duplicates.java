@@ -2,6 +2,8 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
+import java.util.ArrayList;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -10,7 +12,6 @@ import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.filtering.Sweep;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Rivalry;
@@ -29,7 +30,6 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Dissent;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Keeps one object from being shown twice. Two tracks are merged if they share one object's plots ({@link Sightings}), or
@@ -63,10 +63,8 @@ final class Duplicates {
     private final Twins twins;
     private final Pair pair;
     private final Pasts pasts;
-    private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
-    private final IntArrayList inReach = new IntArrayList();
 
     Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
         this.tracks = tracks;
@@ -94,7 +92,7 @@ final class Duplicates {
     /** True if a track may be shown. If it carries on a track that lost its object, the two are merged instead. */
     boolean admit(Track track) {
         boolean isNew = !track.wasEverLive;
-        IntArrayList around = neighbours(track, isNew ? LOST_SEARCH_M + 8 * track.speedMps() : Hull.HALF_LONGEST_M);
+        List<Track> around = neighbours(track, isNew ? LOST_SEARCH_M + 8 * track.speedMps() : Hull.HALF_LONGEST_M);
         if (resumesDormant(track, around)) {
             return false;
         }
@@ -108,9 +106,8 @@ final class Duplicates {
         }
         // A search that was cut short may lack the nearest.
         around = around.size() < Search.MOST_FOUND ? within(track, around, reachM(track)) : neighbours(track, 0);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && isLiveRival(track, other) && !sightings.isProvenApart(track, other, around)) {
+        for (Track other : around) {
+            if (isLiveRival(track, other) && !sightings.isProvenApart(track, other, around)) {
                 if (sightings.judge(track, other, around) == Verdict.ONE_OBJECT && !leavesItToTheFix(track, other)) {
                     merge(track, other);
                 }
@@ -126,7 +123,7 @@ final class Duplicates {
     }
 
     /** True if a new track has been merged into a dormant one, or must wait for that to be decided. */
-    private boolean resumesDormant(Track track, IntArrayList around) {
+    private boolean resumesDormant(Track track, List<Track> around) {
         Track dormant = Dormancy.predecessorOf(track, around, tracks);
         if (track.hits < Dormancy.HITS_TO_RESUME) {
             return dormant != null;
@@ -152,7 +149,7 @@ final class Duplicates {
                 && !Casualties.areApart(track, namesake)
                 && (Identities.isContinuedBy(namesake, track)
                         || (namesake.isOnScreen()
-                                && successions.lostPredecessor(track, new IntArrayList()) == namesake));
+                                && successions.lostPredecessor(track, List.of()) == namesake));
         if (namesake != null && resumes) {
             merge(track, namesake);
         }
@@ -164,11 +161,9 @@ final class Duplicates {
         if (track.wasEverShown) {
             return false;
         }
-        IntArrayList around = neighbours(track, 0);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other.bars(track)
+        List<Track> around = neighbours(track, 0);
+        for (Track other : around) {
+            if (other.bars(track)
                     && (other.isGhost() || !Dormancy.holds(other))
                     && !Identities.conflict(track, other)
                     && (pair.of(track, other).isTouching()
@@ -223,17 +218,16 @@ final class Duplicates {
     }
 
     /** Merges a live track with a live neighbour that is the same object. Returns true if one may be. */
-    boolean review(Track track, IntArrayList aroundNow) {
+    boolean review(Track track, List<Track> aroundNow) {
         boolean overdue = isOverdue(track);
         boolean inQuestion = false;
         boolean waiting = false;
-        IntArrayList around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
+        List<Track> around = overdue ? neighbours(track, LOST_SEARCH_M / 2) : within(track, aroundNow, reachM(track));
         if (resumesDormant(track, aroundNow) || parts.joinsEcho(track, around) || twins.join(track)) {
             return true;
         }
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other == null || !isLiveRival(track, other)) {
+        for (Track other : around) {
+            if (!isLiveRival(track, other)) {
                 continue;
             }
             if (liesInTheWayOf(track, other)) {
@@ -277,17 +271,15 @@ final class Duplicates {
     /** Merges a track that is on the screen, though not live, with a live one that has its object. */
     void reviewUnproven(Track track) {
         boolean overdue = isOverdue(track);
-        IntArrayList around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
+        List<Track> around = neighbours(track, overdue ? LOST_SEARCH_M / 2 : 0);
         if (resumesDormant(track, around)
                 || parts.joinsEcho(track, around)
                 || twins.join(track)
                 || track.mooring != null) {
             return;
         }
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && (other.isLive() || other.bars(track) || hideEachOther(track, other))
+        for (Track other : around) {
+            if ((other.isLive() || other.bars(track) || hideEachOther(track, other))
                     && mayBeOne(track, other)
                     && !Identities.conflict(track, other)
                     && (mayHaveSprungFrom(track, other) || sightings.haveSharedPlots(track, other))
@@ -324,16 +316,14 @@ final class Duplicates {
         return track.isOverdue(clock.awakeMs()) || clock.nowMs() - track.timeMs > track.overdueMs() + BACKLOG_MS;
     }
 
-    private boolean hasTakenOver(Track fed, Track silent, IntArrayList around) {
+    private boolean hasTakenOver(Track fed, Track silent, List<Track> around) {
         return successions.tookOver(fed, silent, around) && !sightings.haveKeptCompany(silent, fed);
     }
 
     /** A nameless track that keeps with a beacon is most likely the raft or boat that carries it. */
     void doubtCarriers(Track beacon) {
-        IntArrayList around = neighbours(beacon, CARRIER_SEARCH_M);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && other.isLive() && !other.hasIdentity()) {
+        for (Track other : neighbours(beacon, CARRIER_SEARCH_M)) {
+            if (other.isLive() && !other.hasIdentity()) {
                 pair.of(beacon, other);
                 if (pair.isClose() || mayLagBehind(other)) {
                     other.doubts.doubtedAwakeMs = clock.awakeMs();
@@ -348,11 +338,8 @@ final class Duplicates {
         if (!carrier.isUnconfirmed || carrier.hasIdentity()) {
             return false;
         }
-        IntArrayList around = neighbours(carrier, CARRIER_SEARCH_M);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other.isBeacon()
+        for (Track other : neighbours(carrier, CARRIER_SEARCH_M)) {
+            if (other.isBeacon()
                     && !Identities.isFresh(other, clock.nowMs())
                     && Identities.isFresh(other, carrier.timeMs)) {
                 return true;
@@ -370,13 +357,8 @@ final class Duplicates {
         for (double backMs = 0; backMs < FIRST_PLOTS_MS; backMs += stepMs) {
             long thenMs = flight.timeMs - (long) backMs;
             double radiusM = offCourseM(flight, thenMs) + flight.speedMps() * stepMs * 1e-3;
-            reach.spread(square(radiusM), 0, square(radiusM));
-            IntArrayList around = tracks.index
-                    .near(flight.positionAt(thenMs, centre), thenMs, reach, 1)
-                    .clone();
-            for (int i = 0; i < around.size(); i++) {
-                Track first = tracks.at(around.getInt(i));
-                if (first != null && first != flight && !first.isGhost() && isFirstPlotOf(first, flight)) {
+            for (Track first : tracks.vicinity.of(flight, thenMs, radiusM)) {
+                if (first != flight && !first.isGhost() && isFirstPlotOf(first, flight)) {
                     changes.mergeInto(first, flight, false);
                 }
             }
@@ -439,12 +421,11 @@ final class Duplicates {
     }
 
     /** Keeps those of some tracks whose uncertainty now reaches a circle around one. */
-    private IntArrayList within(Track track, IntArrayList slots, double radiusM) {
-        inReach.clear();
+    private List<Track> within(Track track, List<Track> near, double radiusM) {
+        var inReach = new ArrayList<Track>();
         track.positionAt(clock.nowMs(), centre);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null && other != track) {
+        for (Track other : near) {
+            if (other != track) {
                 double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
                 offset.between(centre.latE7, centre.lonE7, other.latE7, other.lonE7);
                 double gapSquared =
@@ -452,17 +433,15 @@ final class Duplicates {
                 double vagueM =
                         Pair.MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
                 if (gapSquared < square(radiusM) + square(vagueM)) {
-                    inReach.add(other.slot);
+                    inReach.add(other);
                 }
             }
         }
         return inReach;
     }
 
-    private IntArrayList neighbours(Track track, double extraM) {
-        double radius = reachM(track) + extraM;
-        reach.spread(radius * radius, 0, radius * radius);
-        return tracks.index.near(centre.set(track.latE7, track.lonE7), track.timeMs, reach, 1);
+    private List<Track> neighbours(Track track, double extraM) {
+        return tracks.vicinity.of(track, reachM(track) + extraM);
     }
 
     private boolean isLiveRival(Track track, Track other) {

@@ -2,10 +2,10 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Pace;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Encounters;
@@ -13,7 +13,6 @@ import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,6 @@ final class Neighbourhood {
 
     private final Tracks tracks;
     private final AwakeClock clock;
-    private final Measurement reach = new Measurement();
     private final Position centre = new Position();
     private final Offset offset = new Offset();
     private int members;
@@ -52,23 +50,17 @@ final class Neighbourhood {
         this.clock = clock;
     }
 
-    IntArrayList find(Track track, double radiusM) {
-        reach.spread(square(radiusM), 0, square(radiusM));
-        return tracks.index.near(track.positionAt(clock.nowMs(), centre), clock.nowMs(), reach, 1);
-    }
-
     /** Sets the fields from the tracks around one, and returns the rival if there is one within a distance. */
     @Nullable
-    Track survey(Track track, IntArrayList slots, double withinM) {
+    Track survey(Track track, List<Track> near, double withinM) {
         track.positionAt(clock.nowMs(), centre);
         Track rival = null;
         gapM = withinM;
         secondGapM = Double.MAX_VALUE;
         crowd = contenders = members = 0;
         include(track);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other == null || other == track || !mayShareAnObject(track, other)) {
+        for (Track other : near) {
+            if (other == track || !mayShareAnObject(track, other)) {
                 continue;
             }
             double distanceM = distanceTo(other);

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -31,7 +32,6 @@ import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.StatedVelocity;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -107,11 +107,10 @@ final class Parts {
     }
 
     /** Hides a track that is a part of a neighbour's object, and returns true. It needs less evidence than a live one. */
-    boolean bars(Track track, IntArrayList around) {
+    boolean bars(Track track, List<Track> around) {
         room.note(track, around);
-        for (int i = 0; i < around.size(); i++) {
-            Track peer = tracks.at(around.getInt(i));
-            if (peer != null && Casualties.mayBeItsEnd(track, peer)) {
+        for (Track peer : around) {
+            if (Casualties.mayBeItsEnd(track, peer)) {
                 return true;
             }
             Match match = peer == null ? Match.NONE : test(track, peer);
@@ -128,12 +127,12 @@ final class Parts {
     }
 
     /** Hides a live track, or a live neighbour, that is a part of the other's object. Returns true if one may be. */
-    boolean review(Track track, IntArrayList around) {
+    boolean review(Track track, List<Track> around) {
         room.note(track, around);
         boolean isInQuestion = false;
         for (int i = 0; i < around.size() && track.isLive(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other == null || other == track) {
+            Track other = around.get(i);
+            if (!tracks.holds(other) || other == track) {
                 continue;
             }
             if (Encounters.hasComeTo(track, other)) {
@@ -163,10 +162,9 @@ final class Parts {
     }
 
     /** Makes one track of a named ship and a nameless one that scans see in its place, and then returns true. */
-    boolean joinsEcho(Track track, IntArrayList around) {
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && (track.hasIdentity() ? join(other, track) : join(track, other))) {
+    boolean joinsEcho(Track track, List<Track> around) {
+        for (Track other : around) {
+            if ((track.hasIdentity() ? join(other, track) : join(track, other))) {
                 return true;
             }
         }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import java.util.List;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.AwakeClock;
@@ -17,7 +18,6 @@ final class Surroundings {
     private final IntArrayList centres = new IntArrayList();
     private final IntArrayList slots = new IntArrayList();
     private final int[] ends = new int[TrackIndex.SEARCHES_AT_ONCE + 1];
-    private final IntArrayList around = new IntArrayList();
 
     Surroundings(Tracks tracks, AwakeClock clock) {
         this.tracks = tracks;
@@ -45,11 +45,8 @@ final class Surroundings {
         return centres.contains(track.slot);
     }
 
-    /** Valid until the next call. A slot may have been emptied since it was found. */
-    IntArrayList of(Track track) {
+    List<Track> of(Track track) {
         int number = centres.indexOf(track.slot);
-        around.clear();
-        around.addElements(0, slots.elements(), ends[number], ends[number + 1] - ends[number]);
-        return around;
+        return tracks.vicinity.in(slots, ends[number], ends[number + 1]);
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Detections;
@@ -11,7 +12,6 @@ import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Doubts a track that has for some seconds looked like a second track on a neighbour's object, while too little is
@@ -65,7 +65,7 @@ public final class Suspicion {
     }
 
     /** Weighs a live track. */
-    boolean hides(Track track, IntArrayList around) {
+    boolean hides(Track track, List<Track> around) {
         track.doubts.odds = (float) Math.min(odds(track, around), MOST_ODDS);
         // It falls as if a second without a search had had these odds too. It rises only on what was seen.
         boolean skipped = clock.awakeMs() - track.searchedAwakeMs > 3 * Tuning.REVIEW_MS / 2;
@@ -83,7 +83,7 @@ public final class Suspicion {
         if (clock.awakeMs() < track.doubts.hiddenAwakeMs + SHORTEST_HIDE_MS) {
             return false;
         }
-        double odds = odds(track, neighbourhood.find(track, reachM(track)));
+        double odds = odds(track, tracks.vicinity.of(track, clock.nowMs(), reachM(track)));
         track.doubts.suspicion = (float) (GAIN * odds);
         noteDoubt(track);
         // It may start unconfirmed, but not on the brink of being hidden again.
@@ -141,7 +141,7 @@ public final class Suspicion {
         return Math.min(tracks.filters.predict(track, clock.nowMs(), belief).spreadM(), VAGUEST_M);
     }
 
-    private double odds(Track track, IntArrayList around) {
+    private double odds(Track track, List<Track> around) {
         if (isPinnedByItsFix(track)) {
             return 0;
         }

@@ -1,11 +1,9 @@
 package harborwatch.tracking.existence;
 
-import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Dormancy;
@@ -16,7 +14,6 @@ import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Roll;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +43,6 @@ public final class Tracing {
     private final AwakeClock clock;
     private final Position place = new Position();
     private final Position otherPlace = new Position();
-    private final Measurement reach = new Measurement();
     private final Offset gap = new Offset();
 
     Tracing(Tracks tracks, AwakeClock clock) {
@@ -138,12 +134,8 @@ public final class Tracing {
             return wasDown;
         }
         double radiusM = strayM(track);
-        IntArrayList slots = tracks.index.near(
-                track.positionAt(nowMs, place), nowMs, reach.spread(square(radiusM), 0, square(radiusM)), 1);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other != track
+        for (Track other : tracks.vicinity.at(track.positionAt(nowMs, place), nowMs, radiusM)) {
+            if (other != track
                     && other.wasEverLive
                     && other.birthMs < track.timeMs
                     && !isMergedInto(track, other)
@@ -178,12 +170,8 @@ public final class Tracing {
         long foundMs = plot.timeMs;
         double seconds = (foundMs - track.timeMs) * 1e-3;
         double widestM = ERRORS * track.errM + SWERVE_SHARE * FAST_SHIP_MPS * seconds;
-        IntArrayList slots = tracks.index.near(
-                track.positionAt(foundMs, place), foundMs, reach.spread(square(widestM), 0, square(widestM)), 1);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other != track
+        for (Track other : tracks.vicinity.at(track.positionAt(foundMs, place), foundMs, widestM)) {
+            if (other != track
                     && other.wasEverLive
                     && !other.isFlying()
                     && other.birthMs < track.timeMs

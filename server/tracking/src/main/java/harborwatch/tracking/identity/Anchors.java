@@ -8,12 +8,10 @@ import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Keeps one invariant: <b>radar does not make a ship at rest worse than its transponder alone has it.</b> When its echo
@@ -29,7 +27,6 @@ public final class Anchors {
 
     private final Tracks tracks;
     private final Changes changes;
-    private final Position place = new Position();
     private final Gaussian belief = new Gaussian();
     private final Measurement error = new Measurement();
 
@@ -66,11 +63,8 @@ public final class Anchors {
     private boolean hasNeighbour(Track ship) {
         long nowMs = tracks.clock.nowMs();
         double radiusM = CLEAR_M + LEAVING_MPS * Math.min((nowMs - ship.timeMs) * 1e-3, LONGEST_LEAVING_S);
-        error.spread(square(radiusM), 0, square(radiusM));
-        IntArrayList slots = tracks.index.near(place.set(ship.latE7, ship.lonE7), nowMs, error, 1);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null && other != ship && other.wasEverLive && other.isOnScreen()) {
+        for (Track other : tracks.vicinity.at(ship.latE7, ship.lonE7, nowMs, radiusM)) {
+            if (other != ship && other.wasEverLive && other.isOnScreen()) {
                 long thenMs = other.birthMs > ship.timeMs ? other.birthMs : other.timeMs;
                 if (Course.of(other).distanceTo(thenMs, ship.latE7, ship.lonE7) < CLEAR_M) {
                     return true;

@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import java.util.List;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
@@ -18,7 +19,6 @@ import harborwatch.tracking.track.Route;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import harborwatch.tracking.track.Transponder.Credit;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -111,11 +111,10 @@ public final class Rivalry {
                 && !Identities.followsItsLastFix(track, fix);
     }
 
-    /** Call it for a track that a fix has just started, with the slots of those around it. */
-    public void noteBirth(Track track, Report fix, IntArrayList around) {
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && Identities.excludes(other, fix) && wasDueAt(other, fix, track)) {
+    /** Call it for a track that a fix has just started, with the tracks around it. */
+    public void noteBirth(Track track, Report fix, List<Track> around) {
+        for (Track other : around) {
+            if (Identities.excludes(other, fix) && wasDueAt(other, fix, track)) {
                 track.transponder.alias = other.identity;
                 other.transponder.alias = track.identity;
                 return;

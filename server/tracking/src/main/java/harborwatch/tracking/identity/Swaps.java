@@ -1,18 +1,16 @@
 package harborwatch.tracking.identity;
 
-import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
-import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, between two fixes, that plots have carried a named track off its transponder's object. */
@@ -24,7 +22,6 @@ public final class Swaps {
     private final Changes changes;
     private final Gaussian earlier = new Gaussian();
     private final Position berth = new Position();
-    private final Measurement reach = new Measurement().spread(square(BERTH_M), 0, square(BERTH_M));
 
     public Swaps(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -56,13 +53,11 @@ public final class Swaps {
         if (fix == null || !Identities.seemsToLeaveItsBerth(track, fix)) {
             return null;
         }
-        IntArrayList slots = tracks.index.near(berth.set(fix.latE7(), fix.lonE7()), track.timeMs, reach, 1);
+        List<Track> near = tracks.vicinity.at(fix.latE7(), fix.lonE7(), track.timeMs, BERTH_M);
         Track nearest = null;
         double nearestM = BERTH_M;
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && mayInherit(other, fix)
+        for (Track other : near) {
+            if (mayInherit(other, fix)
                     && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
                 nearestM = fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7);
                 nearest = other;

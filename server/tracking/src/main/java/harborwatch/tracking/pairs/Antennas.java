@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import java.util.List;
 import harborwatch.model.Outline;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
@@ -14,7 +15,6 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Keel;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A long ship's fixes come from its antenna, and its plots from the middle of its hull. Its track stays at the antenna,
@@ -142,11 +142,10 @@ public final class Antennas {
         if (tracks.clock.areScansMissing() && !room.allowsLong(ship)) {
             return false;
         }
-        IntArrayList slots = room.around(antenna, timeMs, Hull.HALF_LONGEST_M);
+        List<Track> near = tracks.vicinity.at(antenna, timeMs, Hull.HALF_LONGEST_M);
         int neighbours = 0;
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null && other != ship && other != echo) {
+        for (Track other : near) {
+            if (other != ship && other != echo) {
                 other.positionAt(timeMs, place);
                 offset.between(antenna.latE7, antenna.lonE7, place.latE7, place.lonE7);
                 toOther.at(offset.east, offset.north);

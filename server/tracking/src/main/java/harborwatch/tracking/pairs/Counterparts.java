@@ -1,14 +1,12 @@
 package harborwatch.tracking.pairs;
 
-import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.tracking.geometry.Measurement;
+import java.util.List;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +26,6 @@ public final class Counterparts {
     private final Position place = new Position();
     private final Position otherPlace = new Position();
     private final Offset miss = new Offset();
-    private final Measurement reach = new Measurement().spread(square(WIDEST_REACH_M), 0, square(WIDEST_REACH_M));
 
     public Counterparts(Tracks tracks) {
         this.tracks = tracks;
@@ -60,11 +57,10 @@ public final class Counterparts {
             return null;
         }
         place.set(known.latE7, known.lonE7).move(eastM, northM);
-        IntArrayList slots = tracks.index.near(place, known.timeMs, reach, 1);
+        List<Track> near = tracks.vicinity.at(place, known.timeMs, WIDEST_REACH_M);
         Track found = null;
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null && other != known && other.isOnScreen() && liesAtThePlace(other, known)) {
+        for (Track other : near) {
+            if (other != known && other.isOnScreen() && liesAtThePlace(other, known)) {
                 if (found != null) {
                     return null;
                 }

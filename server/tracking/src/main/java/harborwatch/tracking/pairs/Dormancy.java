@@ -2,6 +2,7 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
@@ -9,7 +10,6 @@ import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +40,10 @@ public final class Dormancy {
     }
 
     /** The dormant track, among some, that a new one carries on. */
-    public static @Nullable Track predecessorOf(Track track, IntArrayList around, Tracks tracks) {
+    public static @Nullable Track predecessorOf(Track track, List<Track> around, Tracks tracks) {
         Track nearest = null;
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && holds(other)
+        for (Track other : around) {
+            if (holds(other)
                     && carriesOn(track, other)
                     && (nearest == null || missM(track, other) < missM(track, nearest))) {
                 nearest = other;
@@ -55,11 +53,9 @@ public final class Dormancy {
     }
 
     /** After an outage, its neighbours have new tracks too. The pieces that a backlog leaves behind do not count. */
-    private static boolean hasABetterHeir(Track dormant, Track track, IntArrayList around, Tracks tracks) {
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other.hits > 1
+    private static boolean hasABetterHeir(Track dormant, Track track, List<Track> around, Tracks tracks) {
+        for (Track other : around) {
+            if (other.hits > 1
                     && track.timeMs - other.timeMs < track.usualGapMs / 2
                     && carriesOn(other, dormant)
                     && missM(other, dormant) < missM(track, dormant)

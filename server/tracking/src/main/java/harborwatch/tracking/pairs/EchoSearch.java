@@ -2,6 +2,7 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
@@ -15,7 +16,6 @@ import harborwatch.tracking.track.LostEcho;
 import harborwatch.tracking.track.Sight;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the nameless track that has carried on the echo of a named one, which scans have begun to miss. */
@@ -152,13 +152,11 @@ public final class EchoSearch {
     }
 
     private @Nullable Track heirOf(Course last, Track ship, @Nullable Track except) {
-        IntArrayList slots = around(last, hullM(ship));
+        List<Track> near = around(last, hullM(ship));
         Track echo = null;
         double nearest = 1;
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            double share = other != null
-                            && other != except
+        for (Track other : near) {
+            double share = other != except
                             && mayBeItsEcho(other, ship)
                             && other.birthMs < last.timeMs() + LONGEST_GAP_MS
                             && (ship.sight.count > 0 || other.birthMs > last.timeMs() - LONGEST_OVERLAP_MS)
@@ -175,12 +173,8 @@ public final class EchoSearch {
     /** A flight's fixes may have been false before any scan saw it. */
     private @Nullable Track wingmanOf(Track flight) {
         long nowMs = tracks.clock.nowMs();
-        gap.spread(square(FORMATION_M), 0, square(FORMATION_M));
-        IntArrayList slots = tracks.index.near(flight.positionAt(nowMs, place), nowMs, gap, 1);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && mayBeItsEcho(other, flight)
+        for (Track other : tracks.vicinity.of(flight, nowMs, FORMATION_M)) {
+            if (mayBeItsEcho(other, flight)
                     && Math.hypot(other.eastMps - flight.eastMps, other.northMps - flight.northMps)
                             < FORMATION_MPS + 2 * other.errMps) {
                 return other;
@@ -191,11 +185,8 @@ public final class EchoSearch {
 
     /** The live track of another identity that a flight flies as one with. */
     public @Nullable Track aliasOf(Track flight) {
-        IntArrayList slots = around(Course.of(flight), 0);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other.isLive()
+        for (Track other : around(Course.of(flight), 0)) {
+            if (other.isLive()
                     && !Encounters.wereApart(flight, other)
                     && aliases.isAlias(flight, other, 1)) {
                 return other;
@@ -204,12 +195,11 @@ public final class EchoSearch {
         return null;
     }
 
-    private IntArrayList around(Course last, double hullM) {
+    private List<Track> around(Course last, double hullM) {
         long nowMs = tracks.clock.nowMs();
         Course due = last.at(nowMs);
         double radiusM = CLEAR_M + hullM + Math.max(SEARCH_MPS, last.speedMps()) * (nowMs - last.timeMs()) * 1e-3;
-        return tracks.index.near(
-                place.set(due.latE7(), due.lonE7()), nowMs, gap.spread(square(radiusM), 0, square(radiusM)), 1);
+        return tracks.vicinity.at(due.latE7(), due.lonE7(), nowMs, radiusM);
     }
 
     /** A track that has long been shown beside the ship's has an echo of its own. */
@@ -269,11 +259,8 @@ public final class EchoSearch {
     }
 
     private boolean wasInClearWater(Course last, Track ship, Track echo) {
-        IntArrayList slots = around(last, 0);
-        for (int i = 0; i < slots.size(); i++) {
-            Track other = tracks.at(slots.getInt(i));
-            if (other != null
-                    && other != ship
+        for (Track other : around(last, 0)) {
+            if (other != ship
                     && other != echo
                     && other.wasEverLive
                     && other.timeMs >= last.timeMs()

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import java.util.List;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Detections;
@@ -12,7 +13,6 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Tells whether a nameless track follows an echo of a named ship, by where it lies and by which scans see it. */
 public final class Echoes {
@@ -206,14 +206,12 @@ public final class Echoes {
      * unless the two can be the ends of one hull.
      */
     public boolean isBesideAnEcho(Track track, Track peer, Track whole) {
-        IntArrayList around = room.around(whole, Hull.reachM(whole));
+        List<Track> around = tracks.vicinity.of(whole, Hull.reachM(whole));
         double offM = Hull.offCentreM(whole, pair.of(whole, track).gap);
         boolean mayHaveEnds =
                 mayBeAnEnd(track, whole) || tracks.detections.hasSeenSince(peer, track.timeMs - WINDOW_MS);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other != track
+        for (Track other : around) {
+            if (other != track
                     && other != whole
                     && (other.isOnScreen() || other.hits >= Tuning.CONVERGED_HITS)
                     && Hull.offCentreM(whole, pair.of(whole, other).gap) < offM

@@ -6,14 +6,12 @@ import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Acquaintance;
 import harborwatch.tracking.track.Acquaintance.Proof;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,13 +52,10 @@ public final class Encounters {
     private record Neighbour(Acquaintance known, double distanceM) {}
 
     private final Tracks tracks;
-    private final Room room;
     private final Pair pair;
-    private final Position place = new Position();
 
     public Encounters(Tracks tracks) {
         this.tracks = tracks;
-        room = new Room(tracks);
         pair = new Pair(tracks);
     }
 
@@ -101,11 +96,10 @@ public final class Encounters {
                 && tracks.filters.stillness(boat) > Tuning.SURELY_STILL;
     }
 
-    /** Call it for a track that a drone's fix has just started, with the slots of those around it. */
-    public static void noteLaunch(Track drone, IntArrayList around, Tracks tracks) {
-        drone.acquaintances = around.intStream()
-                .mapToObj(tracks::at)
-                .filter(boat -> boat != null && mayHaveLaunched(boat, drone.kind, tracks))
+    /** Call it for a track that a drone's fix has just started, with the tracks around it. */
+    public static void noteLaunch(Track drone, List<Track> around, Tracks tracks) {
+        drone.acquaintances = around.stream()
+                .filter(boat -> mayHaveLaunched(boat, drone.kind, tracks))
                 .limit(MOST_REMEMBERED)
                 .map(boat -> proven(boat, Proof.TWO))
                 .toList();
@@ -126,10 +120,8 @@ public final class Encounters {
     public boolean review(Track named) {
         named.doubts.looksAboutAwakeMs = tracks.clock.awakeMs() + (flies(named) ? FLIGHT_LOOKS_MS : SHIP_LOOKS_MS);
         var neighbours = new ArrayList<Neighbour>();
-        IntArrayList around = room.around(named.positionAt(tracks.clock.nowMs(), place), tracks.clock.nowMs(), REACH_M);
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null && other != named && Acquaintance.of(named, other) == null) {
+        for (Track other : tracks.vicinity.of(named, tracks.clock.nowMs(), REACH_M)) {
+            if (other != named && Acquaintance.of(named, other) == null) {
                 add(meet(named, other), named, other, neighbours);
             }
         }

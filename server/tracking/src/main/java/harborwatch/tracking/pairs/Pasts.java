@@ -72,11 +72,7 @@ public final class Pasts {
     private boolean fitsAnotherLostShip(Track later, Track lost) {
         double missM = Course.of(lost).distanceTo(later);
         return Blindness.isOffCourse(lost, missM)
-                && room.around(later, 2 * missM)
-                        .intStream()
-                        .mapToObj(tracks::at)
-                        .anyMatch(other -> other != null
-                                && other != lost
+                && tracks.vicinity.of(later, 2 * missM).stream().anyMatch(other -> other != lost
                                 && other.wasEverLive
                                 && other.timeMs < later.birthMs
                                 && Blindness.fitsANeighbour(

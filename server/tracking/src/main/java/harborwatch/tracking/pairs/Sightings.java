@@ -2,6 +2,7 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Identities;
@@ -13,7 +14,6 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Tells a double from a neighbour by the scans. Distance alone cannot, but one scan reports an object once: two close
@@ -81,7 +81,7 @@ public final class Sightings {
         return Math.max(Math.sqrt(variance * NEAR_SQUARED), leastM);
     }
 
-    public Verdict judge(Track track, Track other, IntArrayList around) {
+    public Verdict judge(Track track, Track other, List<Track> around) {
         pair.of(track, other);
         if (areOneAircraft(track, other)) {
             return Verdict.ONE_OBJECT;
@@ -104,7 +104,7 @@ public final class Sightings {
         return Verdict.APART;
     }
 
-    public boolean isProvenApart(Track track, Track other, IntArrayList around) {
+    public boolean isProvenApart(Track track, Track other, List<Track> around) {
         pair.of(track, other);
         if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track) || areOneAircraft(track, other)) {
             return false;
@@ -195,7 +195,7 @@ public final class Sightings {
                 track.hits < Pair.YOUNG_HITS ? YOUNG_NEAR_M : 0, Math.min(NEAR_ERRORS * track.errM, WIDEST_NEAR_M));
     }
 
-    private boolean isNear(Track track, Track other, IntArrayList around) {
+    private boolean isNear(Track track, Track other, List<Track> around) {
         if (pair.gap.distanceSquared() < NEAR_SQUARED) {
             return true;
         }
@@ -206,10 +206,9 @@ public final class Sightings {
     }
 
     /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
-    private boolean hasNeighbourWithin(Track track, Track other, IntArrayList around, double radiusM) {
-        for (int i = 0; i < around.size(); i++) {
-            Track third = tracks.at(around.getInt(i));
-            if (third != null && third != track && third != other && third.isLive()) {
+    private boolean hasNeighbourWithin(Track track, Track other, List<Track> around, double radiusM) {
+        for (Track third : around) {
+            if (third != track && third != other && third.isLive()) {
                 third.positionAt(track.timeMs, centre);
                 if (offset.between(track.latE7, track.lonE7, centre.latE7, centre.lonE7)
                                 .length()

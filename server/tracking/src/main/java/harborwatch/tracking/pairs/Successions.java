@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Blindness;
@@ -11,7 +12,6 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Leap;
 import harborwatch.tracking.track.Track;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the track that has carried on where another fell silent. */
@@ -32,7 +32,7 @@ public final class Successions {
     }
 
     /** True if a track that is being fed was where a silent one was last seen, and no scan has seen the two. */
-    public boolean tookOver(Track fed, Track silent, IntArrayList around) {
+    public boolean tookOver(Track fed, Track silent, List<Track> around) {
         int laterMs = Math.clamp(fed.timeMs - silent.timeMs, 0, 60_000);
         if (laterMs < silent.overdueMs() / 2
                 || Identities.reportsItself(silent, fed.timeMs)
@@ -52,17 +52,15 @@ public final class Successions {
     }
 
     /** The nearest once-shown track that has had no report since this one began, and could have turned into it. */
-    public @Nullable Track lostPredecessor(Track track, IntArrayList around) {
+    public @Nullable Track lostPredecessor(Track track, List<Track> around) {
         Track namesake = tracks.holders.namesake(track);
         if (namesake != null && !Identities.areTwoTransponders(track, namesake) && shareOfReach(track, namesake) < 2) {
             return namesake;
         }
         Track best = null;
         double nearest = 1;
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other.wasEverLive
+        for (Track other : around) {
+            if (other.wasEverLive
                     && (track.timeMs - other.timeMs >= OVERLAP_MS || other.leap != null)
                     && !Identities.reportsItself(other, track.timeMs)
                     && !Pair.areKnownApart(track, other)
@@ -82,17 +80,15 @@ public final class Successions {
      * After a long gap, as where scans are thinned, a newcomer could be any ship around that has gone unseen too. It is
      * then taken for a lost one only on that one's course, and only if scans have not missed it there.
      */
-    public boolean mayBeAnother(Track track, Track lost, IntArrayList around) {
+    public boolean mayBeAnother(Track track, Track lost, List<Track> around) {
         Course course = Leap.lastSureCourse(lost);
         if (track.timeMs - course.timeMs() < Blindness.DOUBTFUL_MS
                 || lost.isFlying()
                 || (lost.isOnScreen() && course.distanceTo(track) < ON_COURSE_M + 3 * track.errM)) {
             return false;
         }
-        for (int i = 0; i < around.size(); i++) {
-            Track other = tracks.at(around.getInt(i));
-            if (other != null
-                    && other != lost
+        for (Track other : around) {
+            if (other != lost
                     && other != track
                     && other.wasEverLive
                     && (!lost.isOnScreen() || track.timeMs - other.timeMs > Blindness.DOUBTFUL_MS / 2)) {

@@ -7,8 +7,6 @@ import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
 import harborwatch.tracking.Territory;
-import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Distress;
@@ -63,17 +61,7 @@ public final class OwnFleet implements Fleet {
     @Override
     public boolean mayBeANeighboursCasualty(long id) {
         Track track = tracks.withId(id);
-        if (track == null) {
-            return false;
-        }
-        var place = new Position().set(track.latE7, track.lonE7);
-        var reach = new Measurement().spread(DOUBLE_M * DOUBLE_M, 0, DOUBLE_M * DOUBLE_M);
-        return tracks.index
-                .near(place, track.timeMs, reach, 1)
-                .intStream()
-                .mapToObj(tracks::at)
-                .anyMatch(other ->
-                        other != null && other.isGhost() && other.isInDistress() && other.identity == track.identity);
+        return track != null && tracks.vicinity.of(track, DOUBLE_M).stream().anyMatch(other -> other.isGhost() && other.isInDistress() && other.identity == track.identity);
     }
 
     @Override

@@ -30,7 +30,7 @@ public final class Bearings {
     private static final int IS_TESTED = 1;
     private static final int IS_TURNED = 2;
 
-    public record Sampled(int latE7, int lonE7, long timeMs, Measurement error) {}
+    public record Sampled(int latE7, int lonE7, long timeMs, Measurement error, long takerId) {}
 
     public Alignment alignment = Alignment.NONE;
     /** Its plots have been seen to lie on ships. */
@@ -87,7 +87,7 @@ public final class Bearings {
         if (place < most) {
             double share = plot.statesError || plot.isUnderRadar ? 1 : Math.min(1, square(ROUGHEST_M / plot.errorM));
             var error = new Measurement().spread(share * plot.error.ee, share * plot.error.en, share * plot.error.nn);
-            var one = new Sampled(plot.position.latE7, plot.position.lonE7, plot.timeMs, error);
+            var one = new Sampled(plot.position.latE7, plot.position.lonE7, plot.timeMs, error, plot.takerId);
             if (place == sample.size()) {
                 sample.add(one);
             } else {
