@@ -119,12 +119,12 @@ final class Duplicates {
 
     /** True while a new track is kept off the screen, to see whether it carries on a dormant one. */
     boolean mayResumeDormant(Track track) {
-        return !track.wasEverShown && Dormancy.predecessorOf(track, neighbours(track, LOST_SEARCH_M), tracks) != null;
+        return !track.wasEverShown && Dormancy.predecessorOf(track, neighbours(track, LOST_SEARCH_M)) != null;
     }
 
     /** True if a new track has been merged into a dormant one, or must wait for that to be decided. */
     private boolean resumesDormant(Track track, List<Track> around) {
-        Track dormant = Dormancy.predecessorOf(track, around, tracks);
+        Track dormant = Dormancy.predecessorOf(track, around);
         if (track.hits < Dormancy.HITS_TO_RESUME) {
             return dormant != null;
         }

@@ -11,7 +11,6 @@ import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.sensor.AwakeClock;
-import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +38,12 @@ final class Neighbourhood {
     double errM;
     double misfit;
 
-    private final Tracks tracks;
     private final AwakeClock clock;
     private final Position centre = new Position();
     private final Offset offset = new Offset();
     private int members;
 
-    Neighbourhood(Tracks tracks, AwakeClock clock) {
-        this.tracks = tracks;
+    Neighbourhood(AwakeClock clock) {
         this.clock = clock;
     }
 

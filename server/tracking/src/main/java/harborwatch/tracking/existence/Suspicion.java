@@ -59,7 +59,7 @@ public final class Suspicion {
         this.tracks = tracks;
         this.sensors = sensors;
         this.clock = clock;
-        neighbourhood = new Neighbourhood(tracks, clock);
+        neighbourhood = new Neighbourhood(clock);
         this.doubleOdds = doubleOdds;
         features = new DoubleFeatures(tracks, clock);
     }

@@ -7,7 +7,6 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
-import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ public final class Dormancy {
     }
 
     /** The dormant track, among some, that a new one carries on. */
-    public static @Nullable Track predecessorOf(Track track, List<Track> around, Tracks tracks) {
+    public static @Nullable Track predecessorOf(Track track, List<Track> around) {
         Track nearest = null;
         for (Track other : around) {
             if (holds(other)
@@ -49,11 +48,11 @@ public final class Dormancy {
                 nearest = other;
             }
         }
-        return nearest == null || hasABetterHeir(nearest, track, around, tracks) ? null : nearest;
+        return nearest == null || hasABetterHeir(nearest, track, around) ? null : nearest;
     }
 
     /** After an outage, its neighbours have new tracks too. The pieces that a backlog leaves behind do not count. */
-    private static boolean hasABetterHeir(Track dormant, Track track, List<Track> around, Tracks tracks) {
+    private static boolean hasABetterHeir(Track dormant, Track track, List<Track> around) {
         for (Track other : around) {
             if (other.hits > 1
                     && track.timeMs - other.timeMs < track.usualGapMs / 2
