@@ -1,6 +1,5 @@
 package harborwatch.tracking.corrections;
 
-
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.edges.RollCalls;

@@ -2,7 +2,6 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Height;
@@ -22,6 +21,7 @@ import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,6 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
-import java.util.ArrayList;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -30,6 +28,8 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Dissent;
 import harborwatch.tracking.track.Track;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Keeps one object from being shown twice. Two tracks are merged if they share one object's plots ({@link Sightings}), or
@@ -148,8 +148,7 @@ final class Duplicates {
                 && !track.lastFixWasFarOff
                 && !Casualties.areApart(track, namesake)
                 && (Identities.isContinuedBy(namesake, track)
-                        || (namesake.isOnScreen()
-                                && successions.lostPredecessor(track, List.of()) == namesake));
+                        || (namesake.isOnScreen() && successions.lostPredecessor(track, List.of()) == namesake));
         if (namesake != null && resumes) {
             merge(track, namesake);
         }

@@ -2,7 +2,6 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Pace;
@@ -12,6 +11,7 @@ import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
@@ -32,6 +31,7 @@ import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.StatedVelocity;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

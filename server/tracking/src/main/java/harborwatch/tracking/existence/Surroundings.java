@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import java.util.List;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.AwakeClock;
@@ -8,6 +7,7 @@ import harborwatch.tracking.state.TrackIndex;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 
 /** The tracks that are now around each of a batch of tracks. Found together, their waits for memory overlap. */
 final class Surroundings {

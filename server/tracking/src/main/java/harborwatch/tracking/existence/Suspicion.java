@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Detections;
@@ -12,6 +11,7 @@ import harborwatch.tracking.sensor.Sensor;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 
 /**
  * Doubts a track that has for some seconds looked like a second track on a neighbour's object, while too little is

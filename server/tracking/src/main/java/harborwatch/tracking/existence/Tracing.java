@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;

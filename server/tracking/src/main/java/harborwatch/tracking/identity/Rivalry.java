@@ -1,6 +1,5 @@
 package harborwatch.tracking.identity;
 
-import java.util.List;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
@@ -19,6 +18,7 @@ import harborwatch.tracking.track.Route;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import harborwatch.tracking.track.Transponder.Credit;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

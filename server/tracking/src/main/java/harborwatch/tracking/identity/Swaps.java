@@ -1,7 +1,5 @@
 package harborwatch.tracking.identity;
 
-
-import java.util.List;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
@@ -11,6 +9,7 @@ import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, between two fixes, that plots have carried a named track off its transponder's object. */
@@ -57,8 +56,7 @@ public final class Swaps {
         Track nearest = null;
         double nearestM = BERTH_M;
         for (Track other : near) {
-            if (mayInherit(other, fix)
-                    && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
+            if (mayInherit(other, fix) && fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7) < nearestM) {
                 nearestM = fix.distanceTo(fix.timeMs(), other.latE7, other.lonE7);
                 nearest = other;
             }

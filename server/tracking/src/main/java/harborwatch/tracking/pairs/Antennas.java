@@ -1,6 +1,5 @@
 package harborwatch.tracking.pairs;
 
-import java.util.List;
 import harborwatch.model.Outline;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
@@ -15,6 +14,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Keel;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 
 /**
  * A long ship's fixes come from its antenna, and its plots from the middle of its hull. Its track stays at the antenna,

@@ -1,12 +1,11 @@
 package harborwatch.tracking.pairs;
 
-
-import java.util.List;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,13 +2,13 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
@@ -16,6 +15,7 @@ import harborwatch.tracking.track.LostEcho;
 import harborwatch.tracking.track.Sight;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the nameless track that has carried on the echo of a named one, which scans have begun to miss. */
@@ -186,9 +186,7 @@ public final class EchoSearch {
     /** The live track of another identity that a flight flies as one with. */
     public @Nullable Track aliasOf(Track flight) {
         for (Track other : around(Course.of(flight), 0)) {
-            if (other.isLive()
-                    && !Encounters.wereApart(flight, other)
-                    && aliases.isAlias(flight, other, 1)) {
+            if (other.isLive() && !Encounters.wereApart(flight, other) && aliases.isAlias(flight, other, 1)) {
                 return other;
             }
         }

@@ -1,6 +1,5 @@
 package harborwatch.tracking.pairs;
 
-import java.util.List;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Detections;
@@ -13,6 +12,7 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 
 /** Tells whether a nameless track follows an echo of a named ship, by where it lies and by which scans see it. */
 public final class Echoes {

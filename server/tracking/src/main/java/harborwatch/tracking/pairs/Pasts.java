@@ -72,7 +72,8 @@ public final class Pasts {
     private boolean fitsAnotherLostShip(Track later, Track lost) {
         double missM = Course.of(lost).distanceTo(later);
         return Blindness.isOffCourse(lost, missM)
-                && tracks.vicinity.of(later, 2 * missM).stream().anyMatch(other -> other != lost
+                && tracks.vicinity.of(later, 2 * missM).stream()
+                        .anyMatch(other -> other != lost
                                 && other.wasEverLive
                                 && other.timeMs < later.birthMs
                                 && Blindness.fitsANeighbour(

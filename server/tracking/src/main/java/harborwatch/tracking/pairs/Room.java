@@ -2,13 +2,13 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 
 /** Small craft in a crowd can look like any hull, so a ship that does not say so is taken to be long only in clear water. */
 public final class Room {
@@ -91,8 +91,13 @@ public final class Room {
     private int count(Track ship, List<Track> around, double radiusM, int mostNear) {
         int near = 0;
         for (Track other : around) {
-            if (near <= mostNear && other != ship && other.hits > 1 && other.part == null
-                    && offset.between(ship.latE7, ship.lonE7, other.latE7, other.lonE7).length() < radiusM) {
+            if (near <= mostNear
+                    && other != ship
+                    && other.hits > 1
+                    && other.part == null
+                    && offset.between(ship.latE7, ship.lonE7, other.latE7, other.lonE7)
+                                    .length()
+                            < radiusM) {
                 near++;
             }
         }

@@ -2,7 +2,6 @@ package harborwatch.tracking.pairs;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Identities;
@@ -14,6 +13,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
+import java.util.List;
 
 /**
  * Tells a double from a neighbour by the scans. Distance alone cannot, but one scan reports an object once: two close

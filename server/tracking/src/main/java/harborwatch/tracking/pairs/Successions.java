@@ -1,6 +1,5 @@
 package harborwatch.tracking.pairs;
 
-import java.util.List;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Blindness;
@@ -12,6 +11,7 @@ import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Leap;
 import harborwatch.tracking.track.Track;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the track that has carried on where another fell silent. */

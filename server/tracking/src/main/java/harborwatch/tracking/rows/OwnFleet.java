@@ -61,7 +61,9 @@ public final class OwnFleet implements Fleet {
     @Override
     public boolean mayBeANeighboursCasualty(long id) {
         Track track = tracks.withId(id);
-        return track != null && tracks.vicinity.of(track, DOUBLE_M).stream().anyMatch(other -> other.isGhost() && other.isInDistress() && other.identity == track.identity);
+        return track != null
+                && tracks.vicinity.of(track, DOUBLE_M).stream()
+                        .anyMatch(other -> other.isGhost() && other.isInDistress() && other.identity == track.identity);
     }
 
     @Override
