@@ -22,3 +22,6 @@ Every format already held voters as a list of numbers, and no node has the id 0.
 
 **Evidence.** `RaftSimulationTest` passed 3,400 seeds, with 16,429 changes of voters and 13,543 harmed disks. In a third of them the nodes begin with single steps, and each learns of level 4 at its own time.
 It finds six planted bugs of joint voters. `CalmLogTest` loses each of three sites at every second millisecond of seven different changes.
+
+On real processes, `faults site-lost-amid-change` kills a site within a millisecond or so of a change, three times. With single steps a shard was left without a worker twice. Its first version passed
+with single steps too: they are 3 ms apart, and looking for a node's child processes before the kill took longer.

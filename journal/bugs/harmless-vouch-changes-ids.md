@@ -12,6 +12,8 @@ The replica that begins the new era asks the others whether their disks were int
 it begins the era 1,000 terms into its age. The shard reads that from its epoch, and starts as after any power cut: it waits for the other shards, and
 renumbers only if one of them can show a loss.
 
+In `faults vouch-after-power-cut` with 600 objects, 206 of 212 named ships got new ids without this, and none of 216 with it.
+
 | option | why not |
 | --- | --- |
 | Renumber only when another shard shows a loss | A vouch for a damaged or empty disk is a known risk, and a shard with quiet edges has no witness. |

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +25,7 @@ final class Quorums {
 
     static final Layout THREE_SITES = new Layout(6, 3, Map.of("shards_per_node", "1", "copies", "3"));
 
+    private static final Pattern SHARD_CHANGES_VOTERS = Pattern.compile("changing voters group=\\d");
     private static final long LED_WITHIN_MS = 10_000;
     private static final long CHANGE_DUE_MS = 60_000;
 
@@ -54,13 +56,14 @@ final class Quorums {
         stage.restart(List.copyOf(lost));
     }
 
-    /** In turn, a node of each site is drained to its mate, and their site dies as the first log's voters change. */
+    /** In turn, a node of each site is drained to its mate, and their site dies as the first shard's voters change. */
     static void loseSiteAmidChange(Stage stage) throws IOException, InterruptedException {
         for (int site = 1; site <= THREE_SITES.sites(); site++) {
             List<Integer> lost = List.of(site, site + THREE_SITES.sites());
             long[] lengths = logLengths(stage);
             var _ = stage.rig.order("/v1/nodes/" + site + "/drain");
-            awaitInLogs(stage, lengths, "changing voters");
+            awaitInLogs(stage, lengths, SHARD_CHANGES_VOTERS);
+            stage.rig.killAtOnce(lost);
             stage.kill(lost);
             int witness = site % THREE_SITES.sites() + 1;
             Thread.sleep(LED_WITHIN_MS);
@@ -184,12 +187,15 @@ final class Quorums {
     }
 
     /** A change of voters lasts for one commit, which is too short to ask a node. */
-    private static void awaitInLogs(Stage stage, long[] lengths, String text) throws IOException, InterruptedException {
-        for (long endMs = stage.trial.elapsedMs() + CHANGE_DUE_MS; stage.trial.elapsedMs() < endMs; Thread.sleep(1)) {
+    private static void awaitInLogs(Stage stage, long[] lengths, Pattern text)
+            throws IOException, InterruptedException {
+        for (long endMs = stage.trial.elapsedMs() + CHANGE_DUE_MS;
+                stage.trial.elapsedMs() < endMs;
+                Thread.sleep(0, 200_000)) {
             for (int node : stage.rig.nodes()) {
                 try (InputStream log = Files.newInputStream(stage.rig.log(node))) {
                     log.skipNBytes(lengths[node - 1]);
-                    if (new String(log.readAllBytes(), UTF_8).contains(text)) {
+                    if (text.matcher(new String(log.readAllBytes(), UTF_8)).find()) {
                         return;
                     }
                 }

@@ -145,6 +145,12 @@ final class Rig implements AutoCloseable {
                 .toList());
     }
 
+    /** For a moment that {@link #kill} would miss as it looks for their children. That must follow. */
+    void killAtOnce(List<Integer> victims) {
+        victims.forEach(
+                node -> Objects.requireNonNull(processes.get(node)).toHandle().destroyForcibly());
+    }
+
     /** Kills them all before it waits for any. */
     void kill(List<Integer> victims) {
         List<ProcessHandle> doomed = new ArrayList<>();
