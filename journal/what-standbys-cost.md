@@ -17,7 +17,7 @@ The nodes had `-Xmn192m`, and shared eight cores of a busy machine with the load
 | A minute of trails begins as large as the last | 5.6 before, 5.2 after. The run was too short to have a whole minute before. |
 | Saved ids are merged straight from a record's bytes | 1.3% of the CPU before, 1.0% after |
 | A table whose rows seldom replace each other takes each commit at once, with no summary | With 690,000 tracks, the cells gave no answer for 0.23 s after a kill, in one run. Earlier releases took 0.27 to 0.40. |
-| The table's summary covers 12 s, and either kind up to a million rows | A third of the links' extra bytes are gone again. The longer summaries of a storm were not timed. |
+| The table's summary covers 12 s, and either kind up to a million rows | A third of the links' extra bytes are gone again. A takeover of 100,000 tracks at 50,000 reports a second took 0.22 s, against 0.31 with none of these changes, in one pair. The longer summaries of a storm were not timed. |
 | A backlog gives back the blocks that it has not needed, and keeps no tracker states for the trails | Not measured apart |
 
 "Promoted" is what outlived two collections, by sampled allocations, over all six nodes. The five changes that have such figures ran together, and each figure is of that change's own allocations.
