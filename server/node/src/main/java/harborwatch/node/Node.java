@@ -54,6 +54,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -331,6 +332,9 @@ public final class Node implements Closeable {
                         timers.onDemand(Router.CALM_POLL_INTERVAL_MS, "router", data.router()::poll));
         gossip.directory().onNewLeader(timers.onDemand(0, "router", data.router()::poll));
         timers.every(data.picture()::pollIntervalMs, "picture", data.picture()::poll);
+        DoubleSupplier usedShare = ThisProcess.usedShare(config.nodesOnThisHost());
+        timers.every(
+                REFRESH_REPORTS_EVERY_MS, "usage", () -> gossip.directory().noteUsedShare(usedShare.getAsDouble()));
         timers.every(AlertPicture.POLL_INTERVAL_MS, "alerts", data.alerts()::poll);
         timers.every(
                 REFRESH_REPORTS_EVERY_MS,

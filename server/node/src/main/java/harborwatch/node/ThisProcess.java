@@ -5,6 +5,7 @@ import harborwatch.node.gossip.Starvation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /** Measures what this process gets of its cores. */
@@ -25,6 +26,17 @@ final class ThisProcess {
     /** Its CPU time, divided by its cores. */
     static long usedMs() {
         return TimeUnit.NANOSECONDS.toMillis(SYSTEM.getProcessCpuTime()) / CORES;
+    }
+
+    /** Gives the part of its cores that it has used since it was last asked. Nodes on one host are taken to share them equally. */
+    static DoubleSupplier usedShare(int nodesOnThisHost) {
+        long[] last = {Timers.monotonicMs(), usedMs()};
+        return () -> {
+            long[] now = {Timers.monotonicMs(), usedMs()};
+            double share = nodesOnThisHost * (double) (now[1] - last[1]) / (double) Math.max(1, now[0] - last[0]);
+            System.arraycopy(now, 0, last, 0, now.length);
+            return share;
+        };
     }
 
     private static double stretch() {

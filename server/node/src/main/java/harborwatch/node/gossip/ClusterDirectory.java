@@ -24,6 +24,7 @@ public final class ClusterDirectory implements Directory {
     private final ClusterLevel level;
     private volatile Runnable onNewLeader = () -> {};
     private volatile long readersLagMs;
+    private volatile double usedShare;
     private volatile BitSet stopped = new BitSet();
 
     public ClusterDirectory(StateCopy copy) {
@@ -74,6 +75,15 @@ public final class ClusterDirectory implements Directory {
     @Override
     public boolean isStopped(int shard) {
         return stopped.get(shard);
+    }
+
+    public void noteUsedShare(double share) {
+        usedShare = share;
+    }
+
+    @Override
+    public double usedShare() {
+        return usedShare;
     }
 
     void noteReadersLag(long ms) {

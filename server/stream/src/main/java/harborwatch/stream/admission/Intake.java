@@ -198,18 +198,21 @@ public final class Intake {
                 need, new Planner.Queue(isBehind(), areSparedBehind, delayMs, shortfall.lastingForMs(nowMs)), nowMs);
     }
 
-    /** A flood will not pass by itself: reports come much faster than the worker's best pace, or than gateways pass them on. */
+    /** Whether the queue is unlikely to pass by itself. A backlog may well, and a new worker's pace tells little, so they get more time. */
     private boolean isFlooded(long nowMs) {
-        double capacity = pace.bestCapacity();
         double waitMs = (double) queues.longestWaitMs(nowMs);
         double workMs = queues.wantedRows / pace.capacity();
-        // A backlog is the more likely to end soon.
-        double excessMs = Math.max(queues.liveRows / capacity - waitMs, (queues.wantedRows / capacity - waitMs) / 2);
+        // By how much more work has come than the worker's best pace could have done meanwhile.
+        double excessMs = queues.wantedRows / pace.bestCapacity() - waitMs;
+        double liveExcessMs = queues.liveRows / pace.bestCapacity() - waitMs;
+        if (waitMs <= Shortfall.SHORTEST_MS - Turn.LONGEST_STEP_MS * Turn.STEP_OVER_ROWS) {
+            boolean isShedAndGrows = isShed(nowMs) && waitMs > SHED_FOR_MS && excessMs > 0;
+            return pace.isWarm() && (isShedAndGrows || (isBehind() && liveExcessMs > pace.doubtMs()));
+        }
         // What is resent for want of an answer takes time from a queue that is too long already.
-        boolean feedsItself =
-                nowMs - queues.resentAtMs < SHED_FOR_MS && waitMs > Shortfall.SHORTEST_MS && workMs > waitMs;
-        return (isBehind() && (feedsItself || excessMs > pace.doubtMs()))
-                || (isShed(nowMs) && queues.queuedMs(workMs, nowMs) > SHED_FOR_MS);
+        boolean feedsItself = nowMs - queues.resentAtMs < SHED_FOR_MS && waitMs > Shortfall.SHORTEST_MS;
+        return ((isShed(nowMs) || feedsItself) && workMs > waitMs)
+                || (isBehind() && Math.max(liveExcessMs, excessMs / 2) > pace.doubtMs());
     }
 
     private boolean isShed(long nowMs) {

@@ -90,9 +90,11 @@ final class Pace {
     double expectedCapacity() {
         return workedMs < MEASURED_AFTER_MS
                 ? Double.MAX_VALUE
-                : (capacity() + Math.max(best, steadyCapacity() / 2))
-                        / 2
-                        * (knownForMs > WARM_AFTER_MS ? 1 : COLD_OPTIMISM);
+                : (capacity() + Math.max(best, steadyCapacity() / 2)) / 2 * (isWarm() ? 1 : COLD_OPTIMISM);
+    }
+
+    boolean isWarm() {
+        return knownForMs > WARM_AFTER_MS;
     }
 
     /** By how much work the best capacity may be too gloomy. Finding a coast, or taking one over, is no measure of following it. */

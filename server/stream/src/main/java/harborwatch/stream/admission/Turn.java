@@ -178,7 +178,8 @@ final class Turn {
             Batch batch = next.batch;
             double rows = batch.wantedRows * (1 - (double) batch.next / batch.rows());
             boolean isDue = next.promisedMs < 0 && !next.isResent;
-            boolean isYoung = nowMs - next.sinceMs < Math.max(leastWaitMs, Shortfall.SHORTEST_MS - answerMs);
+            boolean isYoung = nowMs - next.sinceMs
+                    < Math.max(leastWaitMs, Shortfall.SHORTEST_MS - answerMs - Math.round(STEP_OVER_ROWS * stepMs));
             if (isDue && isYoung && !isPressed) {
                 return;
             }

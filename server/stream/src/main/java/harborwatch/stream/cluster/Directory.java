@@ -58,6 +58,11 @@ public interface Directory {
         return 0;
     }
 
+    /** The part of its cores that this node has lately used. */
+    default double usedShare() {
+        return 0;
+    }
+
     /** Where the shard's worker last said that it was refusing reports. */
     default OverloadedAreas overloadedAreas(int shard) {
         return OverloadedAreas.NONE;

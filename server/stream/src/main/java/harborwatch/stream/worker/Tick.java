@@ -6,7 +6,7 @@ package harborwatch.stream.worker;
  * journal/when-to-cut-a-record.md.
  */
 final class Tick {
-    /** Much of a record's cost is the same whatever it holds, so a busier worker leaves out every other beat. */
+    /** Much of a record's cost is the same whatever it holds, so a busier worker, or any on a busier node, leaves out every other beat. */
     private static final double SHORT_OF_TIME = 0.6;
 
     private Tick() {}

@@ -471,7 +471,10 @@ final class Worker {
         }
         boolean lacksTime = !queue.plan().thinning().isEmpty() && !record.meetsFullLinks && log.hasRoom();
         meter.noteStep(tookMs, lacksTime, context.monotonicMs());
-        tickMs = Tick.msToNext(clusterTime, config.tickMs(), meter.busyFraction());
+        tickMs = Tick.msToNext(
+                clusterTime,
+                config.tickMs(),
+                Math.max(meter.busyFraction(), context.directory().usedShare()));
     }
 
     private List<Slice> takeStep() {

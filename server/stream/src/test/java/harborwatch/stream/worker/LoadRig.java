@@ -68,6 +68,7 @@ public final class LoadRig {
 
     private final LongArrayList appendedTimes = new LongArrayList();
     long upkeepMsPerStep;
+    int steps;
     private double owedForBirths;
     private long logStalledUntilMs;
     private final List<Feed> feeds = new ArrayList<>();
@@ -362,6 +363,7 @@ public final class LoadRig {
     }
 
     private void charge(Step step) {
+        steps++;
         appendedTimes.addElements(
                 appendedTimes.size(),
                 step.observations().rows().time,

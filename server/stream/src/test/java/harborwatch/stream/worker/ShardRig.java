@@ -50,6 +50,7 @@ public final class ShardRig implements ReplicatedLog {
     long publishingLagMs;
     long deliveryLagMs;
     long readersLagMs;
+    double usedShare;
     boolean areLinksFull;
 
     private long nextIndex;
@@ -98,6 +99,11 @@ public final class ShardRig implements ReplicatedLog {
         @Override
         public Leader leader(int shard) {
             return new Leader(1, 1);
+        }
+
+        @Override
+        public double usedShare() {
+            return usedShare;
         }
 
         @Override

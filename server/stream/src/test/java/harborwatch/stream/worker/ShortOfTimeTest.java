@@ -50,6 +50,22 @@ class ShortOfTimeTest {
         assertThat(rig.refused()).isLessThan(rig.saved() / 1_000);
     }
 
+    /** What a client held back during the takeover comes at once, and looks as if it had not waited. */
+    @Test
+    void aSuccessorIsNotJudgedByItsFirstSteps() {
+        rig.slowness = 0.3;
+        Feed coast = rig.feed(300, 0, 3).at(10_000);
+        rig.run(15_000);
+        rig.takeOverAfter(0);
+        coast.send(15_000);
+        rig.slowness = 5;
+        rig.run(500);
+        rig.slowness = 0.3;
+        rig.run(5_000);
+
+        assertThat(rig.refused()).isZero();
+    }
+
     /** Finding the ships takes the worker some seconds, and its code is three times slower at first. */
     @ParameterizedTest
     @ValueSource(ints = {800, 1_500})

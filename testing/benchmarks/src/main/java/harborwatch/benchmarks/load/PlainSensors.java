@@ -1,6 +1,7 @@
 package harborwatch.benchmarks.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.net.httpserver.HttpServer;
 import harborwatch.checker.flood.JsonPost;
 import harborwatch.checker.live.Access;
@@ -8,6 +9,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Verdict;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -42,6 +44,14 @@ final class PlainSensors implements AutoCloseable {
     private static final int CLIENTS = 4;
 
     private static final int REHEARSED_PACKETS = 6_000;
+
+    static {
+        // Each client would else keep its peak of connections to every node, and run out of files. Fewer idle ones only
+        // add new ones.
+        long files =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        System.setProperty("jdk.httpclient.connectionPoolSize", Long.toString(Math.min(files / 4 / CLIENTS, 1 << 20)));
+    }
 
     /** Told of rows that will not be sent again. A null verdict is an unknown outcome. */
     interface Settled {
