@@ -163,12 +163,25 @@ public final class Placer {
             boolean needed = target.size() < Math.min(FEWEST_COPIES, wanted(group))
                     || (target.size() < Math.min(replicas.size(), wanted(group))
                             && health.isUp(node)
-                            && isAnyAwayForNow());
+                            && !awayForNow().isEmpty());
             if (needed && !target.contains(node)) {
                 target.add(node);
             }
         }
-        begin(group, target);
+        // A drain can wait. Otherwise the log would depend on one site from the others' return until it had been moved
+        // again.
+        if (mostInOneZone(target) <= mostInOneZone(replicas)
+                || replicas.stream().noneMatch(this::drainsToAMateThatIsAway)) {
+            begin(group, target);
+        }
+    }
+
+    private boolean drainsToAMateThatIsAway(int node) {
+        return topology.is(node, Standing.DRAINING) && zoneMates(node, awayForNow()) > 0;
+    }
+
+    private long mostInOneZone(List<Integer> nodes) {
+        return nodes.stream().mapToLong(node -> zoneMates(node, nodes)).max().orElse(0);
     }
 
     /** Up to so many active nodes for a log, with as many as can be of those that hold it. */
@@ -190,8 +203,10 @@ public final class Placer {
         return target;
     }
 
-    private boolean isAnyAwayForNow() {
-        return topology.nodesThatAre(Standing.ACTIVE).stream().anyMatch(node -> !health.isUp(node) && !isLost(node));
+    private List<Integer> awayForNow() {
+        return topology.nodesThatAre(Standing.ACTIVE).stream()
+                .filter(node -> !health.isUp(node) && !isLost(node))
+                .toList();
     }
 
     /** Swaps one copy, if that spreads the group over more zones or evens out the nodes. */

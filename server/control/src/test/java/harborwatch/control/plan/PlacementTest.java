@@ -96,6 +96,26 @@ final class PlacementTest {
     }
 
     @Test
+    void aDrainWaitsForAMateThatIsAwayRatherThanPutMoreCopiesInAnotherSite() {
+        var cluster = new FakeCluster(9, 3);
+        cluster.settle();
+        cluster.down.addAll(List.of(3, 6, 9));
+        cluster.downForMs = 1_000;
+        cluster.topology = cluster.topology.with(3, Standing.DRAINING);
+
+        cluster.settle();
+        assertThat(cluster.topology.groups().values())
+                .allSatisfy(placement -> assertThat(placement.target().stream()
+                                .collect(groupingBy(node -> node % 3, counting()))
+                                .values())
+                        .allMatch(count -> count <= 2));
+
+        cluster.down.clear();
+        cluster.settle();
+        assertThat(cluster.topology.groupsOn(3)).isEmpty();
+    }
+
+    @Test
     void growthMovesNoCopyFromUnderALoadedWorker() {
         var cluster = new FakeCluster(6, 3);
         cluster.load = 50_000;
