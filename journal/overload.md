@@ -1,6 +1,6 @@
 # Overload: admit by the whole path
 
-This is the design since 0.6.0. [Earlier attempts](overload-earlier.md) has the controllers that it replaced, and what they taught. The gateway has since been [replaced](one-queue-one-deadline.md).
+This is the design since 0.6.0. [Earlier attempts](overload-earlier.md) has the controllers that it replaced, and what they taught. The gateway has since been [replaced](one-queue-one-deadline.md), and so has [the worker's control](one-deadline.md).
 
 **The problem.** 0.5.0 watched only the workers' queues. A sender that posted plain JSON and heeded no header left reports waiting in
 sockets and before readers, for up to 55 s, while the shards' lag stayed under 2.4 s. Our own client hid this, since it refused rows
