@@ -128,7 +128,7 @@ public final class Intake {
     public Budget budget() {
         // Upkeep can wait for a queue that is passing, whereas a row that waits is refused.
         boolean putsRowsFirst = isBehind() && !isShort() && pace.owedMs() < MOST_OWED_MS;
-        var budget = Budget.of((long) pace.workIn(putsRowsFirst ? stepMs / 3 : stepMs * Turn.STEP_OVER_ROWS));
+        var budget = Budget.of((long) (pace.workOfRows(stepMs) * (putsRowsFirst ? 1 / 3.0 : Turn.STEP_OVER_ROWS)));
         return shortfall.isNone()
                 ? budget
                 : budget.losingScans(plan().thinning().closed());

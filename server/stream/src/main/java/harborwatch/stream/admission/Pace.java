@@ -42,6 +42,7 @@ final class Pace {
     private double best;
 
     private long owed;
+    private long lastOnReports;
     private double lastMs;
     private double slowMs;
     /** Since it first caught up with its tracks. */
@@ -62,6 +63,7 @@ final class Pace {
                 + (wasBehind && elapsedMs - step.tookMs <= LONGEST_GAP_MS ? gapMs : Math.min(tookMs, LONGEST_GAP_MS));
         best = Math.max(knownForMs > 0 ? steadyCapacity() : capacity(), best * StrictMath.exp(-gapMs / BEST_MEMORY_MS));
         owed = step.work.owed();
+        lastOnReports = step.work.onReports();
         slowMs = Math.min(lastMs, step.tookMs) > SLOW_STEP_MS
                 ? Math.min(Math.max(lastMs, step.tookMs), 2.0 * LONGEST_GAP_MS)
                 : 0;
@@ -116,7 +118,12 @@ final class Pace {
         return BIRTH_ROWS * Math.min(1, (births + 1) / (newRows + 1));
     }
 
-    double workIn(double ms) {
+    /** It is never less than the last step's rows took. A step that is slow for other reasons would else starve the upkeep. */
+    double workOfRows(double ms) {
+        return Math.max(workIn(ms), (double) lastOnReports);
+    }
+
+    private double workIn(double ms) {
         return ms * (work + ASSUMED_WORK_A_MS) / (steppedMs + 1);
     }
 
