@@ -25,3 +25,4 @@ It finds six planted bugs of joint voters. `CalmLogTest` loses each of three sit
 
 On real processes, `faults site-lost-amid-change` kills a site within a millisecond or so of a change, three times. With single steps a shard was left without a worker twice. Its first version passed
 with single steps too: they are 3 ms apart, and looking for a node's child processes before the kill took longer.
+With joint voters the case first failed too, for [another fault](bugs/drain-beside-lost-site-crowds-another.md). With that mended it passed, with a longest stall of 0.4 s. That is one run, of 600 objects.
