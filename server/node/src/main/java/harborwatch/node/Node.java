@@ -353,9 +353,7 @@ public final class Node implements Closeable {
     }
 
     private void beat() {
-        if (links.areMostTight()) {
-            gossip.pace().onWorkerOverloaded();
-        }
+        gossip.pace().onLinks(links.areMostTight(), links::isNewlyTight);
         try (var _ = links.burst()) {
             peers.review(links.nodes(), gossip.neighbours());
             boolean standingBy = stopping || !warmUp.isDone();

@@ -78,11 +78,7 @@ final class Pipe {
     }
 
     void send(Wires.Size size, Runnable arrival) {
-        if (size.lane() == Lane.HEARTBEAT) {
-            write(size.lane(), size.bytes(), arrival);
-        } else {
-            budget.add(size.traffic(), new Load(size, arrival));
-        }
+        budget.add(size.traffic(), new Load(size, arrival));
     }
 
     private void write(Lane lane, long bytes, Runnable arrival) {

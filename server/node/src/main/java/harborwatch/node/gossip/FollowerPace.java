@@ -70,6 +70,7 @@ public final class FollowerPace {
         long fedAtMs = LONG_AGO;
         boolean slow;
         boolean starved;
+        boolean isExcused;
 
         void advanceTo(long nowMs) {
             if (appends > 0) {
@@ -149,9 +150,18 @@ public final class FollowerPace {
         }
     }
 
-    /** A worker here is refusing reports, or most links are tight. If that is for its links, the follower that it waits for only looks the slower. */
+    /** A worker here is refusing reports. If that is for its links, the follower that it waits for only looks the slower. */
     public synchronized void onWorkerOverloaded() {
         overloadedAtMs = reviewedAtMs;
+    }
+
+    /** Excuses the followers whose links may only be the first to fill, and all of them if most links are short of room. */
+    public synchronized void onLinks(boolean areMostTight, IntPredicate isNewlyTight) {
+        overloadedAtMs = areMostTight ? reviewedAtMs : overloadedAtMs;
+        followers.forEach((node, follower) -> {
+            follower.slow &= !areMostTight;
+            follower.isExcused = isNewlyTight.test(node);
+        });
     }
 
     /** The nodes whose round trips it needs. */
@@ -229,6 +239,7 @@ public final class FollowerPace {
             follower.laggedAtMs = lags ? nowMs : follower.laggedAtMs;
             follower.slow = nowMs - follower.laggedAtMs < RECOVERED_AFTER_MS;
         } else if (lags
+                && !follower.isExcused
                 && (follower.window.getLast().atMs - follower.promptAtMs > SLOW_AFTER_MS
                         || follower.stalls(mostMs) >= SLOW_AFTER_STALLS)
                 && follower.isLate(follower.window.getLast(), mostMs)) {

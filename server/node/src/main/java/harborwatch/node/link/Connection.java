@@ -39,6 +39,7 @@ final class Connection implements Loop.Handler {
     private static final Duration CLOSE_AFTER = Duration.ofSeconds(4);
     private static final Duration HANDSHAKE_WITHIN = Duration.ofSeconds(10);
     private static final Duration RECEIVING_FOR = Duration.ofMillis(300);
+    private static final Duration OVERDUE_AFTER = Duration.ofMillis(200);
     private static final Duration LONGEST_OVERDUE = Duration.ofSeconds(10);
     /** A request in this channel only asks whether all before it has arrived. 0.13.0 answers that it is not ready, which will do. */
     private static final String MARK = "";
@@ -51,6 +52,8 @@ final class Connection implements Loop.Handler {
         void onFrame(Connection connection, Frame frame);
     }
 
+    private record Mark(long sentAtNs, Runnable onArrival) {}
+
     private final SocketChannel socket;
     private final TlsChannel tls;
     private final Owner owner;
@@ -59,7 +62,7 @@ final class Connection implements Loop.Handler {
     private final AtomicLong lastRequest = new AtomicLong();
     private final Map<Long, CompletableFuture<ByteBuffer>> awaited = new ConcurrentHashMap<>();
     private final PathChange path = new PathChange();
-    private final Map<Long, Runnable> marks = new ConcurrentHashMap<>();
+    private final Map<Long, Mark> marks = new ConcurrentHashMap<>();
     /** The last requests whose askers have given up. */
     private final Queue<Long> cancelled = Queues.synchronizedQueue(EvictingQueue.create(CANCELS_REMEMBERED));
 
@@ -80,6 +83,7 @@ final class Connection implements Loop.Handler {
     private final FrameReader frames = new FrameReader(this::dispatch);
     private final FrameReader pieces = new FrameReader(this::dispatch);
     private final FrameReader replyPieces = new FrameReader(this::dispatch);
+    private final Crawl crawl = new Crawl(System.nanoTime());
     private volatile boolean isAmidAFrame;
     private volatile boolean isAmidAReply;
     private volatile boolean knowsPieces;
@@ -128,7 +132,7 @@ final class Connection implements Loop.Handler {
         return isAmidAFrame && System.nanoTime() - heardAtNs < RECEIVING_FOR.toNanos();
     }
 
-    /** Whether the peer can read {@link Frame.Kind#PIECE} and {@link Frame.Kind#CANCEL}. */
+    /** Whether the peer can read {@link Frame.Kind#PIECE} and the kinds after it. */
     boolean knowsPieces() {
         return knowsPieces;
     }
@@ -201,22 +205,36 @@ final class Connection implements Loop.Handler {
     /** See {@link LinkBudget.Load#mark}. The task runs on the loop. */
     void mark(Runnable onArrival) {
         long id = lastRequest.incrementAndGet();
-        long sentAtNs = System.nanoTime();
-        path.onMarkSent(sentAtNs);
-        marks.put(id, () -> {
-            path.onRoundTrip(System.nanoTime() - sentAtNs);
-            onArrival.run();
-        });
+        long nowNs = System.nanoTime();
+        path.onMarkSent(nowNs);
+        marks.put(id, new Mark(nowNs, onArrival));
         if (!send(new Frame(Frame.Kind.REQUEST, id, MARK))) {
             loop.execute(() -> endMark(id));
         }
     }
 
     private void endMark(long id) {
-        Runnable onArrival = marks.remove(id);
-        if (onArrival != null) {
-            onArrival.run();
+        Mark mark = marks.remove(id);
+        if (mark != null) {
+            path.onRoundTrip(System.nanoTime() - mark.sentAtNs);
+            mark.onArrival.run();
         }
+    }
+
+    /** Whether the socket has had bytes for long that the peer has yet to confirm. */
+    boolean isOverdue(long nowNs) {
+        return (queued.isEmpty() || leftToTheLoop)
+                && marks.values().stream().anyMatch(mark -> nowNs - mark.sentAtNs > OVERDUE_AFTER.toNanos());
+    }
+
+    /** The peer has said so of its end. The loop judges, since it may only have been too busy to read. */
+    void onOverdue() {
+        loop.execute(() -> {
+            if (isOpen() && crawl.onOverdue(System.nanoTime())) {
+                log.info("link-crawling node={}", peer);
+                close();
+            }
+        });
     }
 
     /** The answer may be the frame that is arriving, or behind it. Its asker would only have it sent again. */
@@ -301,7 +319,7 @@ final class Connection implements Loop.Handler {
     private void read() throws IOException {
         boolean again;
         do {
-            tls.read(this::take);
+            crawl.onRead(tls.read(this::take));
             again = tls.engineWantsToWrite() && tls.hasUnreadBytes() && !leftToTheLoop;
             if (tls.engineWantsToWrite()) {
                 flush();
@@ -346,7 +364,7 @@ final class Connection implements Loop.Handler {
                     owner.onFrame(this, frame);
                 }
             }
-            case HELLO, MESSAGE, SHUT_OUT, ID_TAKEN -> owner.onFrame(this, frame);
+            case HELLO, MESSAGE, SHUT_OUT, ID_TAKEN, OVERDUE -> owner.onFrame(this, frame);
             case PIECE -> (frame.request() == Frame.REPLY_PIECES ? replyPieces : pieces).take(frame.body());
             case CANCEL -> cancelled.add(frame.request());
             case PING -> {}

@@ -42,10 +42,12 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
         SHUT_OUT,
         /** Tells the dialler that its id belongs to a node with another key. */
         ID_TAKEN,
-        /** The next bytes of a frame that goes in pieces, so that others can pass it. 0.13.0 knows neither this nor the next. */
+        /** The next bytes of a frame that goes in pieces, so that others can pass it. 0.13.0 knows neither this nor those below. */
         PIECE,
         /** The asker no longer waits for the reply. */
-        CANCEL
+        CANCEL,
+        /** Goes with the heartbeats: see {@link Crawl}. The request is twice the lane, plus 1 for the connection that the sender dialled. */
+        OVERDUE
     }
 
     /** The positions are the frame's own, since the parts are read later, perhaps on another thread. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -11,7 +12,7 @@ import java.util.function.LongSupplier;
  * Shares the way to one peer among all the {@link Traffic} to it, with the logs first. Thread-safe.
  *
  * <p>Marks travel behind the bytes, and the peer confirms each. As in FAST TCP, that shows how much the link carries without a long
- * queue. Whatever the logs leave of that window is for the rest, and each kind may always have half as much under way as the logs.
+ * queue. Whatever the logs leave of that window is for the rest, and each kind always has a small share.
  * What does not fit waits here, where it can still be dropped, and not in a socket. See journal/link-budget.md.
  */
 public final class LinkBudget {
@@ -25,10 +26,12 @@ public final class LinkBudget {
     /** A shaper lets a first burst through at any speed. */
     private static final int MOST_GROWTH = 4;
 
-    private static final int MARKS_A_WINDOW = 4;
+    private static final int MARKS_A_WINDOW = 8;
     private static final int MOST_WAITING_BYTES = 32 << 20;
-    private static final long NARROW_FOR_MS = 2_000;
+    /** What waited through a pause is gone long before. */
+    private static final long TURNS_AWAY_AFTER_MS = 400;
 
+    private static final long NARROW_FOR_MS = 2_000;
     private static final long REMEMBERED_MS = 10_000;
 
     private enum State {
@@ -66,11 +69,18 @@ public final class LinkBudget {
         final long bytes;
         final long sentAtMs = monotonicMs.getAsLong();
         final long arrivedBefore = arrivedBytes;
+        /** Receipts come in clumps, so a rate counts from the last one. */
+        final long countsFromMs = marks.isEmpty() ? sentAtMs : Math.max(arrivedAtMs, marks.element().sentAtMs);
+
         boolean hasArrived;
 
         Mark(Account account) {
             this.account = account;
             bytes = account.unmarkedBytes;
+        }
+
+        boolean isOverdue() {
+            return monotonicMs.getAsLong() - sentAtMs > pathMs + QUEUE_MS;
         }
 
         @Override
@@ -82,6 +92,7 @@ public final class LinkBudget {
     private final LongSupplier monotonicMs;
     private final List<Account> accounts =
             Arrays.stream(Traffic.values()).map(_ -> new Account()).toList();
+    private final Account logs = accounts.get(Traffic.LOGS.ordinal());
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long windowBytes = FIRST_WINDOW_BYTES;
     private long underWayBytes;
@@ -90,6 +101,9 @@ public final class LinkBudget {
     private long lateSinceMs = Long.MAX_VALUE;
     private long arrivedAtMs = Long.MIN_VALUE / 2;
     private long lateAtMs = Long.MIN_VALUE / 2;
+    private long tightSinceMs;
+    private long waitingSinceMs = Long.MAX_VALUE;
+    private boolean turnsAway;
     private long narrowUntilMs = Long.MIN_VALUE;
 
     public LinkBudget(LongSupplier monotonicMs) {
@@ -97,7 +111,15 @@ public final class LinkBudget {
     }
 
     /** False if it was dropped. Each kind keeps its order. */
-    public synchronized boolean add(Traffic traffic, Load load) {
+    public boolean add(Traffic traffic, Load load) {
+        if (traffic == Traffic.SMALL) {
+            load.send(load.bytesLeft());
+            return true;
+        }
+        return spend(traffic, load);
+    }
+
+    private synchronized boolean spend(Traffic traffic, Load load) {
         Account account = accounts.get(traffic.ordinal());
         if (traffic == Traffic.LOGS) {
             send(account, load, load.bytesLeft());
@@ -115,13 +137,25 @@ public final class LinkBudget {
     /** False if the link is too narrow for this kind, and more of it would wait for over a round. A peer's pause is not that. */
     public synchronized boolean hasRoom(Traffic traffic) {
         Account account = accounts.get(traffic.ordinal());
-        return account.waitingBytes <= Math.max(account.underWayBytes, shareBytes())
-                || monotonicMs.getAsLong() >= narrowUntilMs;
+        return account.waitingBytes <= Math.max(account.underWayBytes, shareBytes(account))
+                || !turnsAway || !isNarrow();
+    }
+
+    /** Once it is, it stays so while nothing arrives. */
+    private boolean isNarrow() {
+        return (marks.isEmpty() ? monotonicMs.getAsLong() : marks.element().sentAtMs) < narrowUntilMs;
     }
 
     /** What was learnt of the round trip no longer holds. */
     synchronized void onPathChanged() {
         pathMs = LONGEST_PATH_MS;
+    }
+
+    /** Links that narrow together fill one after another, so it is too soon to blame the peer of the first. */
+    synchronized boolean isNewlyTight() {
+        long nowMs = monotonicMs.getAsLong();
+        boolean wasClear = nowMs - lateAtMs >= REMEMBERED_MS;
+        return wasClear ? isOverdue() : nowMs - tightSinceMs < REMEMBERED_MS / 2;
     }
 
     /** Whether one of a node's links is too narrow, and most of those in use have lately had a queue. No peer is then to blame. */
@@ -134,20 +168,33 @@ public final class LinkBudget {
 
     private synchronized State state() {
         long nowMs = monotonicMs.getAsLong();
-        if (nowMs < narrowUntilMs) {
+        if (isNarrow()) {
             return State.NARROW;
         }
-        return nowMs - lateAtMs < REMEMBERED_MS
+        return isOverdue() || nowMs - lateAtMs < REMEMBERED_MS
                 ? State.TIGHT
                 : nowMs - arrivedAtMs < REMEMBERED_MS ? State.CLEAR : State.IDLE;
     }
 
-    private long logsBytes() {
-        return accounts.get(Traffic.LOGS.ordinal()).underWayBytes;
+    private boolean isOverdue() {
+        return !marks.isEmpty() && marks.element().isOverdue();
     }
 
-    private long shareBytes() {
-        return Math.clamp(logsBytes(), windowBytes / 2, windowBytes) / 2;
+    /** A link that has suddenly fallen silent may have narrowed, so its old window is not trusted until it answers. */
+    private long trustedBytes(Account account) {
+        for (Mark mark : marks) {
+            if (mark.account.equals(logs) || mark.account.equals(account)) {
+                return mark.isOverdue() && !isNarrow() ? LEAST_WINDOW_BYTES : windowBytes;
+            }
+        }
+        return windowBytes;
+    }
+
+    /** Without ghosts, ships near an edge are shown twice. So what is renewed has twice the share of the others. */
+    private long shareBytes(Account account) {
+        long window = trustedBytes(account);
+        boolean isRenewed = account.equals(accounts.get(Traffic.RENEWED.ordinal()));
+        return Math.clamp(logs.underWayBytes, window / 2, window) / (isRenewed ? 2 : 4);
     }
 
     private void sendWhatFits(Account account) {
@@ -156,10 +203,10 @@ public final class LinkBudget {
             int bytes = load.bytesLeft();
             if (account.isFirstBegun || load.isWanted()) {
                 // The logs count twice, so that they find room when they have more to send.
-                if (underWayBytes + logsBytes() >= windowBytes && account.underWayBytes >= shareBytes()) {
+                if (underWayBytes + logs.underWayBytes >= trustedBytes(account) && account.underWayBytes >= shareBytes(account)) {
                     return;
                 }
-                send(account, load, (int) Math.min(bytes, windowBytes / MARKS_A_WINDOW));
+                send(account, load, (int) Math.min(bytes, trustedBytes(account) / MARKS_A_WINDOW));
                 account.isFirstBegun = load.bytesLeft() > 0;
                 bytes -= load.bytesLeft();
             }
@@ -175,7 +222,8 @@ public final class LinkBudget {
         load.send(bytes);
         account.unmarkedBytes += before - load.bytesLeft();
         boolean isDue = monotonicMs.getAsLong() - account.markedAtMs >= QUEUE_MS / 2;
-        if (account.unmarkedBytes >= (isDue ? LEAST_WINDOW_BYTES : windowBytes) / MARKS_A_WINDOW) {
+        long window = account.equals(logs) ? windowBytes : trustedBytes(account);
+        if (account.unmarkedBytes >= (isDue ? LEAST_WINDOW_BYTES : window) / MARKS_A_WINDOW) {
             var mark = new Mark(account);
             marks.add(mark);
             account.markedAtMs = mark.sentAtMs;
@@ -186,28 +234,43 @@ public final class LinkBudget {
         }
     }
 
-    /** TCP shares a link evenly among connections. So bytes count until all that went before them has arrived, as in one queue. */
+    /** TCP shares a link evenly among connections. So bytes count until the logs' that went before them have arrived, as in one queue. */
     private synchronized void onArrival(Mark arrived) {
         long nowMs = monotonicMs.getAsLong();
         arrived.hasArrived = true;
         pathMs = Math.min(pathMs, nowMs - arrived.sentAtMs);
-        while (!marks.isEmpty() && marks.element().hasArrived) {
-            Mark mark = marks.remove();
-            mark.account.underWayBytes -= mark.bytes;
-            underWayBytes -= mark.bytes;
-            arrivedBytes += mark.bytes;
-            learn(mark, nowMs);
+        for (Iterator<Mark> inOrder = marks.iterator(); inOrder.hasNext(); ) {
+            Mark mark = inOrder.next();
+            if (mark.hasArrived) {
+                inOrder.remove();
+                mark.account.underWayBytes -= mark.bytes;
+                underWayBytes -= mark.bytes;
+                arrivedBytes += mark.bytes;
+                learn(mark, nowMs);
+            } else if (mark.account.equals(logs)) {
+                break;
+            }
         }
         accounts.forEach(this::sendWhatFits);
+        boolean isAnyWaiting = accounts.stream().anyMatch(account -> account.waitingBytes > 0);
+        waitingSinceMs = isAnyWaiting ? Math.min(waitingSinceMs, nowMs) : Long.MAX_VALUE;
+        turnsAway = isNarrow() && (turnsAway || waitingSinceMs <= nowMs - TURNS_AWAY_AFTER_MS);
+        if (nowMs < narrowUntilMs && accounts.stream().anyMatch(account -> account.waitingBytes > windowBytes)) {
+            // Its bytes are in time only because so many wait here.
+            narrowUntilMs = nowMs + NARROW_FOR_MS;
+        }
     }
 
     private void learn(Mark mark, long nowMs) {
-        long tookMs = Math.max(1, nowMs - mark.sentAtMs);
+        long tookMs = nowMs - mark.sentAtMs;
         long bytes = arrivedBytes - mark.arrivedBefore;
-        long inTime = Math.min(bytes * (pathMs + QUEUE_MS) / tookMs, MOST_GROWTH * bytes);
+        long inTime = Math.min(bytes * (pathMs + QUEUE_MS) / Math.max(1, nowMs - mark.countsFromMs), MOST_GROWTH * bytes);
         boolean isInTime = tookMs <= pathMs + QUEUE_MS;
         arrivedAtMs = nowMs;
-        lateAtMs = isInTime ? lateAtMs : nowMs;
+        if (!isInTime) {
+            tightSinceMs = nowMs - lateAtMs >= REMEMBERED_MS ? nowMs : tightSinceMs;
+            lateAtMs = nowMs;
+        }
         if (isInTime) {
             windowBytes = Math.max(windowBytes, inTime);
             lateSinceMs = Long.MAX_VALUE;

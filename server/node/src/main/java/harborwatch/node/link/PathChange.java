@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /**
  * Notices that a connection which began on a very short path is now on a longer one, as after a failover to a backup line. Linux
- * remembers the short path for minutes, and goes on sending bursts of 64 kB. A shaper with a shorter queue drops each whole, so the
- * connection crawls at one packet a timeout while the link is idle. A new connection does not. Thread-safe.
+ * remembers the short path for minutes, and goes on sending bursts that suit only that. Making the connection anew in good time spares
+ * it a {@link Crawl}. Thread-safe.
  */
 final class PathChange {
     private static final Duration SHORT_ROUND_TRIP = Duration.ofMillis(3);

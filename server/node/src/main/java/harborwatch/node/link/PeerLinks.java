@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ import org.slf4j.LoggerFactory;
 public final class PeerLinks implements LogLinks, AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(PeerLinks.class);
     private static final Duration WATCH_EVERY = Duration.ofMillis(250);
+    /** By then their gateway has given up. */
+    private static final Duration FORWARDED_WITHIN = Duration.ofSeconds(4);
+
     private static final int MAX_CONNECTIONS = 8000;
     // RFC 8446 (5.5) allows AES-GCM 2^24.5 full records under one key, which is about 390 GB.
     private static final long BYTES_UNDER_ONE_KEY = 64L << 30;
@@ -141,6 +145,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
             try (var _ = burst()) {
                 long nowNs = System.nanoTime();
                 open.forEach(connection -> connection.watch(nowNs));
+                budgets.keySet().forEach(node -> tellWhatIsOverdue(node, nowNs));
             }
             links.forEach(this::renewWhatIsWorn);
         }
@@ -159,6 +164,31 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 link.renew();
             }
         }
+    }
+
+    private void tellWhatIsOverdue(int node, long nowNs) {
+        Connection heartbeats = connection(node, Lane.HEARTBEAT);
+        for (Lane lane : Lane.values()) {
+            for (int dialled = 0; dialled <= 1 && heartbeats != null && heartbeats.knowsPieces(); dialled++) {
+                Connection connection = dialled == 1 ? dialled(node, lane) : accepted.get(new Way(node, lane));
+                if (connection != null && connection.isOverdue(nowNs)) {
+                    heartbeats.send(new Frame(Frame.Kind.OVERDUE, 2L * lane.ordinal() + dialled, ""));
+                }
+            }
+        }
+    }
+
+    private void onOverdue(int node, long which) {
+        Lane lane = Lane.values()[(int) which / 2];
+        Connection connection = which % 2 == 1 ? accepted.get(new Way(node, lane)) : dialled(node, lane);
+        if (connection != null) {
+            connection.onOverdue();
+        }
+    }
+
+    private @Nullable Connection dialled(int node, Lane lane) {
+        List<Link> lanes = links.get(node);
+        return lanes == null ? null : lanes.get(lane.ordinal()).connection();
     }
 
     /** Keeps links to a node open from now on, in place of any to another address. */
@@ -304,22 +334,15 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         Lane lane = Lane.of(channel);
         Connection connection = connection(node, lane);
         var frame = new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts);
+        long sentAtNs = System.nanoTime();
+        BooleanSupplier isWanted = () -> lane != Lane.FORWARD || System.nanoTime() - sentAtNs < FORWARDED_WITHIN.toNanos();
         if (connection != null
                 && connection.canSend()
-                && spend(node, lane, traffic, new Outgoing(connection, frame, () -> true))) {
+                && budget(node).add(traffic, new Outgoing(connection, frame, isWanted))) {
             count(node, channel, frame);
         } else {
             dropped.increment();
         }
-    }
-
-    /** False if it was dropped. Heartbeats and votes are outside the budget, and need not even wait for its lock. */
-    private boolean spend(int node, Lane lane, Traffic traffic, Outgoing frame) {
-        if (lane == Lane.HEARTBEAT) {
-            frame.send(frame.bytesLeft());
-            return true;
-        }
-        return budget(node).add(traffic, frame);
     }
 
     private LinkBudget budget(int node) {
@@ -330,6 +353,11 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     /** See {@link LinkBudget#areMostTight}. */
     public boolean areMostTight() {
         return LinkBudget.areMostTight(budgets.values());
+    }
+
+    /** See {@link LinkBudget#isNewlyTight}. */
+    public boolean isNewlyTight(int node) {
+        return budget(node).isNewlyTight();
     }
 
     @Override
@@ -379,7 +407,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         Connection connection = connection(node, lane);
         return connection == null
                 ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
-                : connection.request(channel, request, timeoutMs, frame -> spend(node, lane, traffic, frame));
+                : connection.request(channel, request, timeoutMs, frame -> budget(node).add(traffic, frame));
     }
 
     @Override
@@ -474,6 +502,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 case REQUEST -> reply(connection, frame);
                 case HELLO -> greet(connection, frame);
                 case SHUT_OUT -> unwelcome = true;
+                case OVERDUE -> onOverdue(from, frame.request());
                 case ID_TAKEN -> displaced = true;
                 default -> throw new IllegalStateException("a connection passed on a " + frame.kind());
             }
@@ -512,7 +541,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                     .exceptionally(failure -> Frame.failure(request.request(), failure))
                     .thenAccept(reply -> {
                         count(node, request.channel(), reply);
-                        spend(node, lane, Traffic.ofReply(lane, reply.bodyBytes()), connection.reply(reply));
+                        budget(node).add(Traffic.ofReply(lane, reply.bodyBytes()), connection.reply(reply));
                     });
         }
     }

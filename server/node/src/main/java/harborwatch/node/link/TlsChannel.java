@@ -66,8 +66,8 @@ final class TlsChannel {
         return bytes.get();
     }
 
-    /** Makes one system call. The reader must take all of each buffer that it is given. */
-    void read(Consumer<ByteBuffer> reader) throws IOException {
+    /** Makes one system call, and returns its bytes. The reader must take all of each buffer that it is given. */
+    int read(Consumer<ByteBuffer> reader) throws IOException {
         Buffers buffers = READING.get();
         ByteBuffer wire = buffers.wire.clear().put(partOfARecord.duplicate());
         int count = socket.read(wire);
@@ -85,6 +85,7 @@ final class TlsChannel {
             }
         }
         partOfARecord = rest(wire);
+        return count;
     }
 
     /** Whether bytes have arrived that the engine would not take until it had written. */

@@ -4,6 +4,8 @@ import harborwatch.stream.cluster.Lane;
 
 /** The kinds of bytes that share a {@link LinkBudget}, in the order in which they get what is spare. */
 public enum Traffic {
+    /** Heartbeats, votes and small requests, which neither wait nor count. */
+    SMALL,
     /** Appends, and what a commit owes: answers and transfers. The logs' own windows bound them, so they never wait. */
     LOGS,
     /** What will soon be sent anew, such as ghosts. */
@@ -17,16 +19,18 @@ public enum Traffic {
 
     /** Requests keep no order, so a small one need not wait. */
     public static Traffic ofRequest(Lane lane, int bytes) {
-        return bytes <= SMALL_BYTES ? LOGS : of(lane);
+        return bytes <= SMALL_BYTES ? SMALL : of(lane);
     }
 
     public static Traffic ofReply(Lane lane, int bytes) {
-        return ofRequest(lane, bytes) == LOGS ? LOGS : REPLIES;
+        Traffic asARequest = ofRequest(lane, bytes);
+        return asARequest == SMALL || asARequest == LOGS ? asARequest : REPLIES;
     }
 
     public static Traffic of(Lane lane) {
         return switch (lane) {
-            case HEARTBEAT, STREAM -> LOGS;
+            case HEARTBEAT -> SMALL;
+            case STREAM -> LOGS;
             case FORWARD -> FORWARD;
             case BULK -> BULK;
         };

@@ -151,6 +151,17 @@ final class GossipTest {
     }
 
     @Test
+    void aNodeWhoseLinksMayOnlyBeTheFirstToFillIsGivenTime() {
+        NODES.forEach(this::start);
+        replicate(2, 2, 2, 2);
+        for (boolean isNew : List.of(true, false)) {
+            NODES.forEach(node -> node(node).pace().onLinks(false, follower -> isNew && follower == 3));
+            replicate(4, 2, 2, 300);
+            assertThat(node(3).isSlow()).isEqualTo(!isNew);
+        }
+    }
+
+    @Test
     void nobodyIsSlowWhereAllAreOverloaded() {
         NODES.forEach(this::start);
         replicate(20, 40, 40, 400);

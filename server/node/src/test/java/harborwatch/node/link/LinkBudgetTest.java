@@ -83,6 +83,19 @@ class LinkBudgetTest {
     }
 
     @Test
+    void norAreTwoInARow() {
+        Runnable load = () -> {
+            add(Traffic.FORWARD, 50_000);
+            assertThat(budget.hasRoom(Traffic.FORWARD)).isTrue();
+        };
+        run(1_000, load);
+        pausedUntilMs = nowMs + 300;
+        run(320, load);
+        pausedUntilMs = nowMs + 300;
+        run(1_000, load);
+    }
+
+    @Test
     void theLogsGetMostOfANarrowLinkWhateverElseWaits() {
         narrow();
         add(Traffic.BULK, 20 << 20);
@@ -151,6 +164,16 @@ class LinkBudgetTest {
 
         other.narrow();
         assertThat(LinkBudget.areMostTight(List.of(budget, other.budget))).isTrue();
+    }
+
+    @Test
+    void butOnlyOnceTheOthersHaveHadTimeToFill() {
+        assertThat(budget.isNewlyTight()).isFalse();
+        narrow();
+        assertThat(budget.isNewlyTight()).isTrue();
+
+        run(5_000, this::appendAsALogWould);
+        assertThat(budget.isNewlyTight()).isFalse();
     }
 
     @Test
