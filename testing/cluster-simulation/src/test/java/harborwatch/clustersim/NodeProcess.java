@@ -214,7 +214,7 @@ final class NodeProcess implements Directory, LocalShards {
         ByteBuffer bytes = MessageCodec.encode(message);
         Traffic traffic = message instanceof Message.Ghosts ? Traffic.RENEWED : Traffic.of(message.lane());
         boolean skipsLinks = cluster.sensorsReachWorkers && message instanceof Message.Submit;
-        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining(), traffic, () -> true);
+        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining(), skipsLinks ? Traffic.SMALL : traffic, () -> true);
         send(Wires.Kind.PEER, to, size, receiver -> receiver.deliver(MessageCodec.decode(bytes)));
     }
 
@@ -226,7 +226,7 @@ final class NodeProcess implements Directory, LocalShards {
 
         @Override
         public boolean hasRoomForReports(int to) {
-            return cluster.wires.hasRoomForReports(node, to);
+            return cluster.sensorsReachWorkers || cluster.wires.hasRoomForReports(node, to);
         }
     }
 
