@@ -43,7 +43,11 @@ The p99 is of the worst 10 s, for the worst reader.
 | The same | 40%; 40%, short | 40; 33 | 9.0; 11.3 | 5; several | failed; failed |
 | A crawl found from the reader's own timing, in place of `PathChange` | 77%; 55%; 40%, short | 88; 46; 39 | 17.7; 21.9; 12.4 | 3; 4; several | all failed |
 | `Crawl`, without `PathChange` | 40%, short; 77%; 40% | 48; 60; 19 | 6.1; 19.6; 28.9 | 0; 7; 2 | passed; failed; failed |
-FINAL
+| **All of the above, with the excuse of 5 s** | 77% | 100.0 | 1.1 | 0 | passed |
+| The same | 40% | 29.8 | 2.5 | 0 | failed: 34% is asked |
+
+More than 77% is saved because records become fewer and larger, and summaries are left out. `lossy-links` passed with a p99 of 0.13 s.
+In the simulation, a quarter of the need saves 25 to 30% at a p99 of 1.7 to 2.6 s, on seeds 1 to 5.
 
 ## What failed
 
@@ -56,6 +60,7 @@ FINAL
 
 - Each log still has its own `SendWindow`, with at least 16 kB under way. The link's window could replace them, which would also shorten the queue on links of under 1 Mbit/s.
 - Starved tracks change without any report, so a record with no rows can have 60 kB. Below about a fifth of the need, that alone fills a link.
+- At a quarter of the need, a report that is redirected twice can outlast its gateway's 4 s. It gets 503, and is saved late when it is sent again. That was under 1% on those seeds, but not by much.
 - Dropped ghosts make doubles near an edge more likely.
 - A node with no copy of a shard fetches its commits as replies, which get the small share. Narrow links were run only with three nodes.
 - A checkpoint's copy over a narrow link was run only in `LinkBudgetTest`.

@@ -214,7 +214,8 @@ final class NodeProcess implements Directory, LocalShards {
         ByteBuffer bytes = MessageCodec.encode(message);
         Traffic traffic = message instanceof Message.Ghosts ? Traffic.RENEWED : Traffic.of(message.lane());
         boolean skipsLinks = cluster.sensorsReachWorkers && message instanceof Message.Submit;
-        var size = new Wires.Size(message.lane(), skipsLinks ? 0 : bytes.remaining(), skipsLinks ? Traffic.SMALL : traffic, () -> true);
+        var size = new Wires.Size(
+                message.lane(), skipsLinks ? 0 : bytes.remaining(), skipsLinks ? Traffic.SMALL : traffic, () -> true);
         send(Wires.Kind.PEER, to, size, receiver -> receiver.deliver(MessageCodec.decode(bytes)));
     }
 

@@ -138,7 +138,8 @@ public final class LinkBudget {
     public synchronized boolean hasRoom(Traffic traffic) {
         Account account = accounts.get(traffic.ordinal());
         return account.waitingBytes <= Math.max(account.underWayBytes, shareBytes(account))
-                || !turnsAway || !isNarrow();
+                || !turnsAway
+                || !isNarrow();
     }
 
     /** Once it is, it stays so while nothing arrives. */
@@ -203,7 +204,8 @@ public final class LinkBudget {
             int bytes = load.bytesLeft();
             if (account.isFirstBegun || load.isWanted()) {
                 // The logs count twice, so that they find room when they have more to send.
-                if (underWayBytes + logs.underWayBytes >= trustedBytes(account) && account.underWayBytes >= shareBytes(account)) {
+                if (underWayBytes + logs.underWayBytes >= trustedBytes(account)
+                        && account.underWayBytes >= shareBytes(account)) {
                     return;
                 }
                 send(account, load, (int) Math.min(bytes, trustedBytes(account) / MARKS_A_WINDOW));
@@ -264,7 +266,8 @@ public final class LinkBudget {
     private void learn(Mark mark, long nowMs) {
         long tookMs = nowMs - mark.sentAtMs;
         long bytes = arrivedBytes - mark.arrivedBefore;
-        long inTime = Math.min(bytes * (pathMs + QUEUE_MS) / Math.max(1, nowMs - mark.countsFromMs), MOST_GROWTH * bytes);
+        long inTime =
+                Math.min(bytes * (pathMs + QUEUE_MS) / Math.max(1, nowMs - mark.countsFromMs), MOST_GROWTH * bytes);
         boolean isInTime = tookMs <= pathMs + QUEUE_MS;
         arrivedAtMs = nowMs;
         if (!isInTime) {

@@ -335,7 +335,8 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         Connection connection = connection(node, lane);
         var frame = new Frame(Frame.VERSION, Frame.Kind.MESSAGE, 0, channel, parts);
         long sentAtNs = System.nanoTime();
-        BooleanSupplier isWanted = () -> lane != Lane.FORWARD || System.nanoTime() - sentAtNs < FORWARDED_WITHIN.toNanos();
+        BooleanSupplier isWanted =
+                () -> lane != Lane.FORWARD || System.nanoTime() - sentAtNs < FORWARDED_WITHIN.toNanos();
         if (connection != null
                 && connection.canSend()
                 && budget(node).add(traffic, new Outgoing(connection, frame, isWanted))) {
@@ -407,7 +408,8 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         Connection connection = connection(node, lane);
         return connection == null
                 ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
-                : connection.request(channel, request, timeoutMs, frame -> budget(node).add(traffic, frame));
+                : connection.request(
+                        channel, request, timeoutMs, frame -> budget(node).add(traffic, frame));
     }
 
     @Override
