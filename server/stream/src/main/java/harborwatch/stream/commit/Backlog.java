@@ -114,6 +114,10 @@ public final class Backlog {
         };
     }
 
+    boolean isEmpty() {
+        return held.isEmpty();
+    }
+
     /** Brings the table up to date. */
     public void catchUp() {
         applyFirst(held.size());

@@ -50,7 +50,7 @@ public final class CommittedTracks implements Backlog.Table {
             goesBySummaries = !turns.isLight()
                     && TURNS_A_SUMMARY * turns.usualRows()
                             > LEAST_ROWS_A_TRACK * table.rows().size();
-            isSummaryDue = turns.completesSummary(TURNS_A_SUMMARY) && goesBySummaries;
+            isSummaryDue = turns.completesSummary(TURNS_A_SUMMARY) && goesBySummaries && !unapplied.isEmpty();
             mayCountAgain = true;
         }
         if (goesBySummaries) {

@@ -110,6 +110,22 @@ final class TrackChangesTest {
         assertThat(table.liveCount()).isEqualTo(tracks);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aWorkerWhoseSummariesAreAllDroppedKeepsItsTableAndNeverSummarisesNothing(long seed) {
+        var random = new Random(seed);
+        var worker = new CommittedTracks();
+        for (int step = 1; step <= 3_000; step++) {
+            // A stall ends a turn, and fills the backlog's span, with one commit.
+            sequence += step % 250 == 0 ? 1_000 : 0;
+            worker.add(nextCommit(random, NONE));
+            Optional.ofNullable(worker.summaryIfDue())
+                    .map(Supplier::get)
+                    .ifPresent(summary -> assertThat(summary.through()).isEqualTo(sequence));
+        }
+        assertThat(contentOf(worker.rows())).isEqualTo(expected);
+    }
+
     private static Map<Long, Kept> contentOf(TrackRows rows) {
         var found = new HashMap<Long, Kept>();
         for (int row = 0; row < rows.size(); row++) {
