@@ -5,5 +5,5 @@
 - Found by: an independent test at scale
 - Test: `LargeTakeoverTest.aFullWorkerIsRestoredInTime`
 
-A new worker rebuilt its whole tracker from the committed rows, and reviewed every track, before it answered. It now [reads a track when that is needed](../takeover.md), and the rest in its spare time.
+A new worker rebuilt its whole tracker from the committed rows, and reviewed every track, before it answered. It now [reads a track when that is needed](../takeover.md), and the rest as its steps' budgets allow.
 After an outage of over 5 s it still reads all of them first.
