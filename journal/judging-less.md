@@ -49,5 +49,7 @@ On 30 cold starts of `real-coast` with 10,000 objects, brief doubles went from 2
 
 ## What is left
 
+With the snapshots for plots too, `tracker.SideBySide` against 0.13.0 gave 0.76 on a new coast, 0.89 when calm and 0.73 in a flush, in one run of seed 4417 on a busy machine. The aims were 0.45, 0.5 and 0.45.
+
 The profile is flat. Before the reports' own path was made cheaper, a calm coast spent 16% on reviews, of which no rule took over 1.5%; 6% on the census; 5% on ghosts; and 4% on strays.
 Ghosts with no tracker state might gain 2%, and need a new format. A flat store of strays might gain 2%. Neither was built, and no rule was deleted.
