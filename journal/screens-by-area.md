@@ -50,6 +50,8 @@ Each is one pair of runs of `load.Load`, the new build first, with all nodes on 
 | Six nodes, four coasts, 48,000 a second, 200 screens: areas alone, since the budget does not bind | 5,179 → 2,712 | 7,583 → 7,423 | 125 → 113 |
 | The same with 2,000 screens | 11,080 → 6,874 | 21,528 → 9,484 | 1,119 → 259, but the old build's load had no CPU to spare |
 
+With the first round of asking, a later run of that last load had four coasts on exactly four nodes, and took 5,796 and 9,259 ns. Its p99 to a screen was 405 ms, and on the stream 267, under a profiler.
+
 Twelve nodes did not fit on six cores: both builds refused reports, and the compilers took a third of the CPU. The full national load was not run.
 
 ## What failed, or was not built
