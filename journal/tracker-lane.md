@@ -19,7 +19,7 @@ The machine was shared. With 20,000 objects, runs of nearly the same build gave 
 ## The design
 
 - **`Snapshots`.** Every 2 s the watched surface tracks are sorted by place into one flat array, with their velocities and variances, and the last 17 are kept. A plot looks in the one nearest its own time. So a late plot costs what a timely one does, and the trails of the tracks that lose it are never read.
-- **A snapshot is an index, and not a copy.** Each track that it finds is then asked itself, so no rule can read a stale field. It is not saved. After a takeover, a handoff or a move of cells, plots find nothing in it and search the old index.
+- **A snapshot is an index, and not a copy.** Each track that it finds is then asked itself. Only a late plot's cost, and whether the track was ordinary, come from the snapshot. It is not saved. After a takeover, a handoff or a move of cells, plots find nothing in it and search the old index.
 - **`PlainGate`.** For an ordinary track that has lately been seen, none of the gate's rules can apply, so the cost is the distance. It is taken from the track's own summary of its filter. Any other track gets the whole gate.
 - **One assignment and one updater** serve both ways of finding tracks. A plot that loses all its tracks there bids again from the index, since its own may be newer than the snapshot.
 - **About 95% of plots**, late or timely, never search the index. The rest are strays, the plots of young tracks, and those below a nameless flight.
@@ -79,6 +79,9 @@ Means of ten new seeds, with 6,000 objects in two trackers, before and after the
 | Blinks an hour | 0.364, 0.357 | 0.576, 0.537 |
 
 On eight earlier seeds the blinks were 7 and 11% higher, and the storm's long spells with unconfirmed tracks 5.6 for 3.9. Over both sets that is about what chance gives.
+
+The final build was compared on four to six seeds each of `knocked-radar`, `misaligned-radars`, `heavy-rain`, `sharp-turns`, `one-radar` and `convoys`. One figure was worse by over two standard errors: a knocked radar's blinks, 0.281 an hour for 0.268.
+Of 1,500 new worlds, 75 broke with either build. In six skies over a coast, 97.58% of aircraft were on the screen for 97.68, and 94.32% live for 94.39. `score` was not run, for want of its recordings.
 
 Three tests that each play one seed crossed their bounds with the first build. On other seeds the tracker before and after did alike, and each broke two of those bounds somewhere.
 
