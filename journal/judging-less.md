@@ -35,6 +35,8 @@ Of 451,000 strays in three runs, 126 proved a fast object. A search that found f
 On 30 cold starts of `real-coast` with 10,000 objects, brief doubles went from 20.3 to 20.0, and the share of objects that were live rose by 0.3 points, since fewer were doubted for nothing.
 **With `misaligned-radars`, brief doubles rose from 305 to 316**, on eight seeds of 4,000 objects. Some false doubts had hidden true doubles. Those of over 5 s went from 11.5 to 10.8.
 
+In `harbor` with 3,000 objects, and with the snapshots for plots too, brief doubles went from 3.2 to 4.8 on six seeds, and from 5.4 to 4.8 on twenty others. On those, **0.03 points fewer were on the screen** in the first 40 s. That was not traced.
+
 ## What failed
 
 | idea | result |
