@@ -45,7 +45,7 @@ The p99 is of the worst 10 s, for the worst reader.
 | `Crawl`, without `PathChange` | 40%, short; 77%; 40% | 48; 60; 19 | 6.1; 19.6; 28.9 | 0; 7; 2 | passed; failed; failed |
 | **All of the above, with the excuse of 5 s** | 77% | 100.0 | 1.1 | 0 | passed |
 | The same | 77% | not noted | 1.9 | 0 | passed |
-| The same | 55% | 75.5 | not known | 0 | cut off before its verdict |
+| The same | 55% | 75.5 | not known | at least 2 | cut off before its verdict, but would have failed |
 | The same | 40% | 29.8 | 2.5 | 0 | failed: 34% is asked |
 
 More than 77% is saved because records become fewer and larger, and summaries are left out. `lossy-links` passed twice with a p99 of 0.14 s at most, and `upgrade` from 0.13.0 and back once.
@@ -60,6 +60,7 @@ In the simulation, a quarter of the need saves 25 to 30% at a p99 of 1.7 to 2.6 
 
 ## What is left
 
+- In the run at 55%, a node had been called slow at its cold start, and was handed a worker back during the shortage. Connections then crawled 14 times in 15 s, and a leader resigned. It was not traced.
 - What the marks cost on wide links was not measured.
 - Each log still has its own `SendWindow`, with at least 16 kB under way. The link's window could replace them, which would also shorten the queue on links of under 1 Mbit/s.
 - Starved tracks change without any report, so a record with no rows can have 60 kB. Below about a fifth of the need, that alone fills a link.
