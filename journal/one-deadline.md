@@ -41,6 +41,7 @@ A lasting shortage is still a state, since `Triage` runs only then. `Excess` sta
 - *Refusing a backlog whenever anything was thinned* left workers idle. With that and the flood's rule mended, a flush on two cores went from 23,000 to 119,000 saved a second, though other gains landed between those runs.
 - *Judging a successor by its first steps*, and *taking any gateway's question for a flood*, refused 33% of five seconds after a kill, against 7% without. One shard's refusals made the Java client ask them all.
 - *Ending the shortage when the demand fell* fired in the middle of one, since gateways were shedding. A second wave of timeouts followed.
+- *A budget of the step's aim times the measured pace* shrank whenever steps overran for another cause, until new ships were not shown. It is now at least what the last step's reports took.
 
 ## The runs
 
@@ -58,5 +59,9 @@ between the builds, so only the order of size compares. *Accepted* is the worst 
 | | with them | **2.7** | 52 | 1,591 |
 | 3; all | without halved times, with a kill | 6.5 | 61 | 13,012 |
 | 6; all | with a kill and a return | 1.0 | 0 | 178 |
+| 2; 35% | the last, with a kill, and a third of the CPU taken in bursts | **19.7** | 67 | 4,570 |
+| 2; 50% | the last, with `--insist`; void, since the load ran 4 s late | **29.7** | 70 | 34,426 |
+
+So [deeper shortages still break the promise](bugs/resends-are-late-in-a-deep-shortage.md). The beat was timed in one pair, at 52,000 a second on two cores: 25.7 µs a report for 26.6, which is within the noise, and a p99 of 100 ms for 72.
 
 `faults overload` passed its one run, with 1.7 s in its worst 10 s and 0.18% of the modest coast unsaved. That coast had 5.9 blinks an object-hour, where a calm one may have 2. No earlier build was run beside it.

@@ -7,3 +7,5 @@
 
 Workers refused reports after their senders had given up, and gateways asked for every refused body again each second. [One deadline](../one-deadline.md) has the trace and the runs.
 `FloodedGatewayTest.liveReportsAreReadBesideABacklogOfWhichLittleIsAskedToComeAgain` shows the gateway's part.
+
+[Deeper shortages](resends-are-late-in-a-deep-shortage.md) remain.
