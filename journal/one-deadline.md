@@ -61,7 +61,9 @@ between the builds, so only the order of size compares. *Accepted* is the worst 
 | 6; all | with a kill and a return | 1.0 | 0 | 178 |
 | 2; 35% | the last, with a kill, and a third of the CPU taken in bursts | **19.7** | 67 | 4,570 |
 | 2; 50% | the last, with `--insist`; void, since the load ran 4 s late | **29.7** | 70 | 34,426 |
+| 2; all | the last, with a kill, twice | no figure | | |
 
+In those two, the nodes saved 1,000 to 11,000 a second after the kill, and the load ran out of its 20,000 files. Bounding its idle connections did not prevent that, so it probably needs several processes.
 So [deeper shortages still break the promise](bugs/resends-are-late-in-a-deep-shortage.md). The beat was timed in one pair, at 52,000 a second on two cores: 25.7 µs a report for 26.6, which is within the noise, and a p99 of 100 ms for 72.
 
 `faults overload` passed its one run, with 1.7 s in its worst 10 s and 0.18% of the modest coast unsaved. That coast had 5.9 blinks an object-hour, where a calm one may have 2. No earlier build was run beside it.
