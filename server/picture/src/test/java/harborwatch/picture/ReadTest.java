@@ -126,6 +126,29 @@ class ReadTest {
         }
     }
 
+    /** The question comes before the commits that bring the track, and those are still behind. */
+    @Test
+    void aTrackThatANodeFirstHearsOfAsItWakesIsNoOlderThanWhatWasCommitted() {
+        FakeCluster.Node node = cluster.node(1);
+        cluster.world.isCalm = true;
+        var _ = new Screen(node, new ViewQuery(Bbox.WORLD, true, true));
+        cluster.run(1_000);
+        node.isFrozen = true;
+        int born = cluster.world.newest.rows().size();
+        cluster.world.tracksPerShard *= 3;
+        cluster.run(1_000);
+        TrackRows committed = cluster.world.newest.rows().copy();
+
+        var fate = node.picture.fate(committed.id(born));
+        IntStream.range(0, cluster.shardCount()).forEach(shard -> node.lags.put(shard, 30));
+        IntStream.range(0, 10).forEach(_ -> node.tick());
+        node.isFrozen = false;
+        cluster.run(50);
+        node.lags.clear();
+
+        assertThat(cluster.await(fate).own().rows().version(0)).isGreaterThanOrEqualTo(committed.version(born));
+    }
+
     @Test
     void aTrackOfAHealthyShardIsFoundAtOnceAndDatedByThatShard() {
         cluster.world.handsOver = false;

@@ -110,9 +110,15 @@ public final class Reads {
         mirror.feeds().loop().post(() -> {
             // An officer mostly asks about a track on the screen. If that is still there, no other shard need be asked.
             Set<Long> own = Set.of(id);
+            Set<Integer> holders = mirror.shardsOf(own);
+            if (holders.isEmpty()) {
+                // A scope of no shards waits for no barrier, and would give whatever the next commits bring.
+                enquire(search, MOST_ENQUIRIES);
+                return;
+            }
             Predicate<Scope> isFound =
                     scope -> !scope.isConfirmed() || !entriesOf(scope).isEmpty();
-            follow(search, new Scope(mirror, own, mirror.shardsOf(own), List.of()), isFound, MOST_ENQUIRIES);
+            follow(search, new Scope(mirror, own, holders, List.of()), isFound, MOST_ENQUIRIES);
         });
         return result;
     }
