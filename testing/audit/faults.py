@@ -196,6 +196,10 @@ class Faults:
         for node in victims:
             self._cluster.replace_release(node, COMMAND)
 
+    def finalize(self, _: list[int]) -> None:
+        if self._cluster.command("finalize"):
+            self._log.write("failure", what="finalize")
+
     def go_back(self, _: list[int]) -> None:
         """Starts the older release on the upgraded folders. One with older formats must refuse them, and change nothing."""
         if self._release.rolls:
@@ -339,6 +343,7 @@ FAULTS |= {
     "half-upgrade": Faults.half_upgrade,
     "lose-archive": Faults.lose_archive,
     "go-back": Faults.go_back,
+    "finalize": Faults.finalize,
     "flood": Faults.flood,
 }
 SUITES = {

@@ -4,6 +4,7 @@ Every scene straddles a cell edge: the equator and each multiple of 45 degrees o
 None lies between 30 and 40 degrees north, which is left to the background load.
 """
 
+import time
 from dataclasses import dataclass, replace
 from math import cos, sin
 
@@ -118,3 +119,11 @@ SCENES = (
         (Sensor(2.5, 8, "scan err"), Sensor(3, 10, "scan err", 0.05), replace(AIS, period_s=10, hears_every=2)),
     ),
 )
+
+TURN_S = 20
+TURNS = 3
+
+
+def watched_at(node: int) -> tuple[Scene, ...]:
+    """A scene's readers go from node to node, and stay away so long that a node drops the area and must load it anew."""
+    return SCENES[(node + int(time.time() // TURN_S)) % TURNS :: TURNS]

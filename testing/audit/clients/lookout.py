@@ -13,7 +13,7 @@ from audit.binary_view import BinaryView
 from audit.geo import Box, box_around
 from audit.log import Log
 from audit.release import Release
-from audit.scenes import CASUALTIES, CORRECTED, NAMED, SCENES
+from audit.scenes import CASUALTIES, CORRECTED, NAMED, SCENES, watched_at
 
 PATIENCE_S = 15
 PERIOD_S = 1
@@ -45,7 +45,8 @@ class Lookout:
             # None waits for another, so that a frozen node finds requests of every age when it wakes.
             reads = []
             while not stop.wait(PERIOD_S):
-                box, end = random.choice(random.choice((BOXES, BUSY_BOXES))), time.time() - random.choice((0, 5, 45, 100))
+                boxes = tuple(scene.box() for scene in watched_at(self._node))
+                box, end = random.choice(random.choice((boxes, BUSY_BOXES))), time.time() - random.choice((0, 5, 45, 100))
                 reads.append(pool.submit(self._list_emergencies))
                 reads.append(pool.submit(self._search, random.choice((*QUERIES, *self._ids[-4:]))))
                 if random.random() < 1 / 2:

@@ -10,7 +10,7 @@ from audit.api import BROKEN, Api, line_blocks
 from audit.clients.reader import PATIENCE_S
 from audit.geo import Box
 from audit.log import Log
-from audit.scenes import SCENES
+from audit.scenes import watched_at
 
 VIEW_S = 4
 
@@ -27,7 +27,7 @@ class Officer:
         views.start()
         while not stop.wait(0.3):
             # A thread for each, so that a frozen node finds requests of every age waiting when it wakes.
-            Thread(target=self._snapshot, args=(self._random.choice(SCENES).box(),)).start()
+            Thread(target=self._snapshot, args=(self._random.choice(watched_at(self._node)).box(),)).start()
             status, reply = self._api.ask(self._node, "/v1/cluster", 1)
             if status == 200:
                 self._log.write("cluster", [json.dumps(json.loads(reply)["shards"]).encode()])
@@ -42,7 +42,8 @@ class Officer:
             shown = {track["track"] for track in tracks}
             self._gone += self._shown.get(box, set()) - shown
             self._shown[box] = shown
-            for ids in (sorted(shown), sorted(shown), self._gone[-20:], self._gone):
+            elsewhere = self._random.choice(list(self._shown.values()))
+            for ids in (sorted(shown), sorted(shown), sorted(elsewhere), self._gone[-20:], self._gone):
                 if ids:
                     Thread(target=self._look_up, args=(self._random.choice(ids),)).start()
 
@@ -55,7 +56,7 @@ class Officer:
 
     def _keep_viewing(self, stop: Event) -> None:
         while not stop.wait(0.2):
-            box, asked = self._random.choice(SCENES).box(), time.time()
+            box, asked = self._random.choice(watched_at(self._node)).box(), time.time()
             lines: list[bytes] = []
             try:
                 with self._api.open(self._node, f"/v1/view?{box.query()}", PATIENCE_S) as response:
