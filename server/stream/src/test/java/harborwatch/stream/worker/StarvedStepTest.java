@@ -34,10 +34,12 @@ class StarvedStepTest {
 
         longestStepMs = 0;
         rig.nowMs += 1_000;
+        int before = ended();
         step();
+        assertThat(ended() - before).isBetween(1, PLOTS / 10);
         assertThat(ended()).isLessThan(PLOTS / 2);
 
-        long untilMs = rig.nowMs + 4_000;
+        long untilMs = rig.nowMs + 2_000;
         while (rig.nowMs < untilMs) {
             step();
         }
