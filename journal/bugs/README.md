@@ -255,6 +255,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
 | [new-call-silent-if-cancellation-is-late](new-call-silent-if-cancellation-is-late.md) | A new call stayed under the old acknowledgement if it overtook the last one's cancellation | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
+| [new-worker-holds-back-distress](new-worker-holds-back-distress.md) | Around a node's death, a new alert of distress waits 1.2 s for a twin that it cannot have | fixed |
 | [old-acknowledgement-silences-merged-alert](old-acknowledgement-silences-merged-alert.md) | An acknowledgement of a merged alert silences words of trouble that came after it | fixed |
 | [old-action-covers-new-call](old-action-covers-new-call.md) | An action on an older version ends or silences a new call that has sounded the alert again | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
@@ -357,6 +358,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [data-folder-follows-umask](data-folder-follows-umask.md) | Other local users could read a data folder | fixed |
 | [deleted-webhook-goes-on](deleted-webhook-goes-on.md) | A deleted webhook was still sent its whole backlog | fixed |
 | [entra-refuses-prompt](entra-refuses-prompt.md) | Nobody can sign in through a provider that takes only one `prompt` | fixed |
+| [expired-certificate-goes-unnoticed](expired-certificate-goes-unnoticed.md) | A node serves an expired certificate, and calls itself ready | fixed |
 | [export-missing-from-audit](export-missing-from-audit.md) | An export is missing from the audit log, or shown as refused, after a like request | fixed |
 | [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
@@ -379,6 +381,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [path-in-url-is-dropped](path-in-url-is-dropped.md) | The path of a cluster's address was dropped, so the token went to another application | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
+| [revocation-confirmed-before-paused-node-notices](revocation-confirmed-before-paused-node-notices.md) | A node that is paused for just under 1.5 s as it is cut off can honour a token for a moment after its revocation is confirmed | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
 | [revocation-on-no-disk](revocation-on-no-disk.md) | If every disk is put back to before a revocation, the token works again | unavoidable |
 | [revoke-by-secret-logs-live-token](revoke-by-secret-logs-live-token.md) | A token that is given in place of its id is written into the audit log | fixed |
@@ -436,6 +439,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
 | [empty-node-never-rebuilds-on-slow-links](empty-node-never-rebuilds-on-slow-links.md) | On slow links, a node with a new disk never rebuilt | fixed |
 | [ending-noted-alerts-stops-shard](ending-noted-alerts-stops-shard.md) | Deleting a zone whose alerts have notes hangs the shard, and a restart then crashes every node in a loop | fixed |
+| [first-worker-back-stalls-under-light-load](first-worker-back-stalls-under-light-load.md) | A node that returns to a lightly loaded cluster stops saves for over a second as it takes its first worker back | fixed |
 | [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
 | [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
 | [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
@@ -455,7 +459,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [new-log-stalls-with-two-of-three](new-log-stalls-with-two-of-three.md) | A new shard stalled with two of three nodes up, if one was paused as it began | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
-| [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves the picture, though most nodes may be up | unavoidable |
+| [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves reports, distress or the picture, though most nodes may be up | fixed |
 | [one-list-read-kills-node](one-list-read-kills-node.md) | One read of the watch lists ends a node, for lack of memory | fixed |
 | [one-shape-stops-all-reads](one-shape-stops-all-reads.md) | One request with a spiky shape stops everyone's reads on a node | fixed |
 | [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | fixed |
@@ -473,7 +477,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
 | [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for over 4 s, reports that waited are saved and published late | **open** |
-| [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | **open** |
+| [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | fixed |
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
@@ -553,6 +557,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
+| [harmless-vouch-changes-ids](harmless-vouch-changes-ids.md) | A vouch gives every moving track a new id, though the disks were current | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull under way that every scan splits was shown as two live ships | fixed |
 | [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that most scans split is live twice while it lies at rest or is first seen | **open** |
 | [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id can pass to a neighbour, and most nameless ships in busy waters get new ids | **open** |
@@ -656,7 +661,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [late-on-separate-machines](late-on-separate-machines.md) | On separate machines, a storm can take accepted reports over 3 s | **open** |
 | [loaded-handover-is-late](loaded-handover-is-late.md) | A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
-| [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | **open** |
+| [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | fixed |
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
@@ -665,9 +670,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
-| [spare-shards-are-late](spare-shards-are-late.md) | With spare shards, or at the national load, a new cluster delays accepted reports by over 3 s in its first seconds | **open** |
+| [spare-shards-are-late](spare-shards-are-late.md) | At the national load, a new cluster delays accepted reports by over 3 s in its first seconds | fixed |
+| [standbys-apply-every-row](standbys-apply-every-row.md) | Standbys apply every row themselves, since the worker's reads leave its summaries empty | fixed |
 | [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
-| [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | **open** |
+| [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | fixed |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
 
 ## Zones and rules
@@ -810,6 +816,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
 | [note-repeated-after-merge](note-repeated-after-merge.md) | A note that was resent over a minute later was kept twice if its alert had been merged | fixed |
 | [note-shown-on-far-namesake](note-shown-on-far-namesake.md) | A note on a ship is also shown on a live namesake that another shard has | fixed |
+| [ogc-links-lead-past-proxy](ogc-links-lead-past-proxy.md) | Behind a proxy, the OGC links name the node's own address | fixed |
 | [old-disks-hide-lost-alerts-and-deeds](old-disks-hide-lost-alerts-and-deeds.md) | After a vouch for old disks, reads claimed to be whole for the lost stretch | fixed |
 | [old-note-repeated-after-upgrade](old-note-repeated-after-upgrade.md) | A note that was written under 0.12.0 was added again if its request was repeated after the upgrade | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
@@ -868,7 +875,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
 | [trail-skips-point-at-handoff](trail-skips-point-at-handoff.md) | A trail skipped a point where its track changed shard | fixed |
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
-| [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | unavoidable |
+| [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | fixed |
 | [unmounted-archive-reads-as-empty](unmounted-archive-reads-as-empty.md) | A node that started without its archive's mount answered that the past was empty | fixed |
 | [upgrade-from-0-9-changes-last-trails](upgrade-from-0-9-changes-last-trails.md) | After an upgrade from 0.9.0, a trail of the last minutes before it can gain or swap a few points | **open** |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
@@ -879,6 +886,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [acknowledge-lost-when-row-moves-in-press](acknowledge-lost-when-row-moves-in-press.md) | A click is lost in silence if its row moves during the press | fixed |
+| [acknowledged-call-out-of-sight](acknowledged-call-out-of-sight.md) | An acknowledged call of distress is out of sight behind the alerts that wait | fixed |
 | [alert-list-opens-at-its-end](alert-list-opens-at-its-end.md) | With over 200 alerts waiting, the list opens at its last row, and jumps back there | fixed |
 | [alert-log-lacks-close-and-shelving](alert-log-lacks-close-and-shelving.md) | An alert's open log lacks a colleague's close, and shelving leaves no line | fixed |
 | [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
@@ -889,36 +897,45 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opened in playback with no name | fixed |
 | [double-click-frees-sector](double-click-frees-sector.md) | A double click on Take or Relieve left the sector with nobody | fixed |
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
+| [ended-ship-looks-silent](ended-ship-looks-silent.md) | A ship that a supervisor ended looks as if she had fallen silent, and search misses "IMO: 9321483" | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
+| [follow-in-playback-hides-controls](follow-in-playback-hides-controls.md) | Follow in playback replaces the controls with "Loading…" every two seconds | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
 | [geopackage-zones-come-back-as-doubles](geopackage-zones-come-back-as-doubles.md) | Zones that had been through a GeoPackage were imported as doubles | fixed |
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
 | [import-and-sector-undo-colleague](import-and-sector-undo-colleague.md) | An import or a sector's new shape undoes a colleague's change | fixed |
 | [import-ignores-declared-datum](import-ignores-declared-datum.md) | A file in another datum is saved hundreds of metres from its place | fixed |
 | [import-ignores-settings-in-capitals](import-ignores-settings-in-capitals.md) | An import ignores `RULES` and other settings in capitals | fixed |
+| [import-of-idle-zones-says-only-saved](import-of-idle-zones-says-only-saved.md) | An import of zones with no rules says only "Saved." | fixed |
 | [incident-double-click](incident-double-click.md) | A double click on Export incident says that nothing was saved, and then saves | fixed |
 | [large-import-makes-equal-ids](large-import-makes-equal-ids.md) | Importing some thousand zones without ids gave two of them one id, and blamed the file | fixed |
 | [late-failure-of-a-save-unseen](late-failure-of-a-save-unseen.md) | A save under Areas that failed after its form was closed said nothing | fixed |
 | [list-saves-unknown-kind-of-identity](list-saves-unknown-kind-of-identity.md) | A watch list saves `Callsign:SVAB2`, which no feed reports | fixed |
+| [notes-are-hard-to-find-and-keep](notes-are-hard-to-find-and-keep.md) | A ship's notes lie out of sight, and one that fails late loses its text | fixed |
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
 | [null-rules-stop-areas](null-rules-stop-areas.md) | Editing a zone whose `rules` were null stopped the console's whole Areas panel | fixed |
 | [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
 | [panel-live-while-picture-frozen](panel-live-while-picture-frozen.md) | The selected ship's panel said Live under the warning of a frozen picture | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
+| [pasted-table-is-refused](pasted-table-is-refused.md) | A pasted table of MMSIs is refused for its heading or its names | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
 | [pointer-position-goes-stale](pointer-position-goes-stale.md) | The pointer's position stayed as it was when a search moved the map | fixed |
+| [reload-fails-while-node-is-dead](reload-fails-while-node-is-dead.md) | A reload shows the browser's error page while the console's node is dead | fixed |
 | [replaced-text-shown-as-cancelled](replaced-text-shown-as-cancelled.md) | The console marked a ship's text of a fire as cancelled when she sent a further one | fixed |
+| [ruler-loses-merged-and-slow-ends](ruler-loses-merged-and-slow-ends.md) | The ruler loses its reading when an end is merged, or reports once a minute | fixed |
 | [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
 | [second-distress-out-of-sight](second-distress-out-of-sight.md) | A second distress stayed out of sight while the pointer rested on a scrolled list | fixed |
 | [sector-stays-after-sign-out-with-token](sector-stays-after-sign-out-with-token.md) | An officer who signed out with an issued token kept their sector, and its alarms were silent for 60 s | fixed |
+| [shelved-alert-returns-for-everyone](shelved-alert-returns-for-everyone.md) | A shelved alert sounds for everyone at once when it returns | fixed |
 | [slow-save-closes-another-form](slow-save-closes-another-form.md) | A slow save of one alert's note closed another alert's log, and what was typed there was lost | fixed |
 | [take-removes-colleague-unseen](take-removes-colleague-unseen.md) | Taking a sector removed a colleague who had just taken it, and nobody who was relieved was told | fixed |
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
 | [typed-radius-loses-its-point](typed-radius-loses-its-point.md) | A zone's radius that was typed as 185.2 was saved as 2185 | fixed |
 | [undo-cannot-settle-an-end](undo-cannot-settle-an-end.md) | Undo answers 503 for an End that was never carried out, and its row still says Ended | fixed |
 | [watch-list-takes-impossible-numbers](watch-list-takes-impossible-numbers.md) | A watch list saved an IMO number with a wrong check digit, and took an MMSI that had lost its zeros for one | fixed |
+| [who-was-here-takes-only-days](who-was-here-takes-only-days.md) | "Who was here?" takes only days and saved zones, and omits the time of leaving | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
 
 ## Clients and feeds
@@ -996,6 +1013,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nmea-hides-missing-shard](nmea-hides-missing-shard.md) | The NMEA output leaves out a missing shard's tracks with no sign | fixed |
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [other-connections-gps-moves-radar](other-connections-gps-moves-radar.md) | A GPS on another connection from a radar's address overrode its `--site` | fixed |
+| [other-status-read-as-a-ships](other-status-read-as-a-ships.md) | A table's `Target status` or `GPS status` is read as a ship's navigational status | fixed |
+| [outage-report-stored-twice](outage-report-stored-twice.md) | A report from a feed's outage is stored twice if history cannot be read as it is sent again | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
 | [plotter-given-old-position-as-new](plotter-given-old-position-as-new.md) | `nmea` sends a ship's old position as a dead-reckoned one | fixed |
@@ -1013,6 +1032,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [radar-log-fast-clock-uncorrected](radar-log-fast-clock-uncorrected.md) | A radar's fast clock went uncorrected in a log with rare `RMC`, or with the radar's own `GGA` | fixed |
 | [radar-unknown-bearing-read-as-real](radar-unknown-bearing-read-as-real.md) | A marine radar's bearing of 999.9 invents a target, and such a course drops a real one | fixed |
 | [reconnecting-radars-swap-clocks](reconnecting-radars-swap-clocks.md) | Two marine radars on one host could swap their clocks' errors when they reconnected | fixed |
+| [recording-mixes-with-real-ships](recording-mixes-with-real-ships.md) | `feed` replays a recording among the real ships without asking | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
 | [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
@@ -1066,6 +1086,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [healthy-remove-sounds-like-fault](healthy-remove-sounds-like-fault.md) | A healthy `remove` said of each other node that it was waiting | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
+| [read-only-root-stops-node](read-only-root-stops-node.md) | A node does not start if its folder or the temporary folder is read-only | fixed |
 | [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
 | [saved-never-published-in-overload](saved-never-published-in-overload.md) | A checker that was held up for 100 s reported saved observations as lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
