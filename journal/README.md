@@ -60,6 +60,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [old-levels](old-levels.md) | Which levels does a node write? | Only 3 and 4. Older folders are raised at a stop of all nodes | Yes |
 | [replies-of-proxies](replies-of-proxies.md) | How does a client tell a node's reply from a proxy's? | By its shape and headers. It ends on no other | Yes |
 | [first-ais-backlog](first-ais-backlog.md) | How is a link's first AIS backlog dated? | It is held until its end tells the minute | Yes |
+| [serving-without-the-controller](serving-without-the-controller.md) | What goes on without the controller? | All but changes. A lease from most nodes stands in for it | Yes |
+| [joint-consensus](joint-consensus.md) | How do a log's members change? | Through two majorities at once, so no step depends on one site | Yes |
+| [link-budget](link-budget.md) | What is sent when a link is too narrow? | One budget for all traffic, with the logs first | Yes |
 
 ## Speed outside the tracker
 
@@ -82,6 +85,9 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [overload-earlier](overload-earlier.md) | Where is the queue? | At the worker; close whole areas | No, and its used cluster was a mistake |
 | [one-queue-one-deadline](one-queue-one-deadline.md) | How does a gateway refuse? | A queue for each sender, and one deadline | Yes |
 | [overload](overload.md) | What is refused, and when? | By the whole path's delay; scans before areas | Yes |
+| [one-deadline](one-deadline.md) | Why did plain senders make it collapse? | Refusals came after they had given up. Now a report has one deadline | Yes |
+| [what-standbys-cost](what-standbys-cost.md) | What can a standby leave out? | It reuses its arrays. Leaving out trails would save under 3% | Yes |
+| [precompiled-by-default](precompiled-by-default.md) | Can the JVM's cache warm a node? | Yes, with other counts and a wait. Every build makes it | Yes |
 
 ## The picture, history and the console
 
@@ -103,6 +109,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [nmea-output](nmea-output.md) | How do chart plotters get the picture? | From a command that speaks NMEA | Yes |
 | [who-was-there](who-was-there.md) | Who was in an area? | One definition for the screen, the player, the files and passages | Yes |
 | [casualties-without-an-archive](casualties-without-an-archive.md) | How is a casualty's record kept with no archive? | In every node's overflow | Yes |
+| [screens-by-area](screens-by-area.md) | Must every node apply every row? | No, only where its screens are. Frames have a budget | Yes |
+| [a-ports-edges](a-ports-edges.md) | How do a MAYDAY, a mask and a dead feed fit in? | As an ordinary call, as unseen tracks, and as one alert | Yes |
 
 ## Alerts
 
@@ -166,3 +174,6 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [next-fix](next-fix.md) | What do a ship's fixes say that her track does not? | Where she has berthed, and which echo is hers | Yes |
 | [leaving-a-stopped-shard](leaving-a-stopped-shard.md) | What becomes of a craft that leaves a stopped shard's water? | Its new track is unconfirmed until the shard is back | Yes |
 | [doubles-in-floods](doubles-in-floods.md) | Why do floods make doubles? | Tracks live on leftover plots, so an overload doubts them | Yes |
+| [tracker-lane](tracker-lane.md) | How is the ordinary plot made cheaper? | Flat snapshots of each moment, and one updater for all plots | Yes; its aims were missed |
+| [step-budget](step-budget.md) | How does a worker limit its tracker? | By one budget of counted work for a step | Yes |
+| [judging-less](judging-less.md) | Which judging can wait on a new coast? | Most trials of hulls, searches for fast objects and tests of radars | Yes |

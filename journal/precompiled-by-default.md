@@ -57,3 +57,8 @@ The latency was chosen over the CPU. The price is that a new cluster says `ready
 The training kills a node, so that a takeover is in the profiles. The recorded node keeps the optimising compiler even on a small machine, where it used to record no profile at all.
 
 **Still to do.** The logs, history and the stream are compiled under the first load, because the rehearsal has no sockets or disks. An incubator module, such as the Vector API, would switch the profiles off.
+
+## The collector's cards
+
+`-XX:-G1UseConcRefinement` came in with this, on an earlier trial's 0.7 µs a report. Three pairs of the national service could not confirm it, since the host withheld CPU in five of the runs.
+With it, a report took 17.0, 28.2 and 25.7 µs, while 0.5, 186 and 157 CPU seconds were withheld. Without it, 23.8, 28.9 and 24.9, while 8, 145 and 25 were.
