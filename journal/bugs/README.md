@@ -436,6 +436,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [damaged-name-repeats-stop-node](damaged-name-repeats-stop-node.md) | One flipped bit in `name-repeats/` kept a node from starting | fixed |
 | [damaged-store-blocks-shard-after-power-cut](damaged-store-blocks-shard-after-power-cut.md) | After a power cut, one wrong bit in one store stopped a shard on all three nodes | fixed |
 | [default-heap-cannot-take-over](default-heap-cannot-take-over.md) | A takeover of large workers can run the next node out of memory | fixed |
+| [drain-beside-lost-site-crowds-another](drain-beside-lost-site-crowds-another.md) | A node that is drained while its site is down sends its copies to another site, whose loss can then stop a shard | fixed |
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
 | [empty-node-never-rebuilds-on-slow-links](empty-node-never-rebuilds-on-slow-links.md) | On slow links, a node with a new disk never rebuilt | fixed |
 | [ending-noted-alerts-stops-shard](ending-noted-alerts-stops-shard.md) | Deleting a zone whose alerts have notes hangs the shard, and a restart then crashes every node in a loop | fixed |
@@ -665,8 +666,10 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
+| [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
+| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, or if senders resend refused lines each second, accepted reports still take up to 30 s | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
