@@ -18,7 +18,7 @@ The machine was shared. With 20,000 objects, runs of nearly the same build gave 
 
 ## The design
 
-- **`Snapshots`.** Every 2 s the watched surface tracks are sorted by place into one flat array, with their velocities and variances, and the last 17 are kept. A plot looks in the one nearest its own time. So a late plot costs what a timely one does, and the trails of the tracks that lose it are never read.
+- **`Snapshots`.** Every 2 s the surface tracks are sorted by place into one flat array, with their velocities and variances, and the last 17 are kept. A plot looks in the one nearest its own time. So a late plot costs what a timely one does, and the trails of the tracks that lose it are never read.
 - **A snapshot is an index, and not a copy.** Each track that it finds is then asked itself. Only a late plot's cost, and whether the track was ordinary, come from the snapshot. It is not saved. After a takeover, a handoff or a move of cells, plots find nothing in it and search the old index.
 - **`PlainGate`.** For an ordinary track that has lately been seen, none of the gate's rules can apply, so the cost is the distance. It is taken from the track's own summary of its filter. Any other track gets the whole gate.
 - **One assignment and one updater** serve both ways of finding tracks. A plot that loses all its tracks there bids again from the index, since its own may be newer than the snapshot.
@@ -58,6 +58,7 @@ In a calm profile of 4,500 ns, searching and gating fell from 840 to 650, applyi
 | Only listing a late plot that tells under 15%, or 50%, of what its trail knew | The trails' error was 5.86 and 6.28 m, for 5.66. At 5% it was 5.70 and at 1% it was 5.66, so 3% was kept. |
 | Tallying unsure plots, and tallies of 4 s at anchor | 0.98, and 0.99 in the harbor. Not kept. |
 | Sampling for a radar's jump only among contested plots | Dearer: those samples have many tracks in reach. |
+| Leaving unwatched waters out of the snapshots | It would save their 500 bytes a track. The full harbor's wrong names went from 0.68 to 0.90%, over their test's bound, and that was not traced. |
 | The JVM's usual limits on inlining | 0.94, in one run. A node's lower limits are for its start. |
 
 A backlog's scans make one row for each track in a step, as before, and no fewer: a report must be listed on a row of the record that saves it.

@@ -74,7 +74,7 @@ final class Snapshot {
         }
     }
 
-    /** Nameless flights are too fast and too vague to be listed by a point, so the plots below one are left to the index. */
+    /** Flights are too fast and too vague to be listed by a point, so the plots below one are left to the index. */
     void addFlight(Box box) {
         long east = Math.min(box.eastE7 >> SQUARE_BITS, (box.westE7 >> SQUARE_BITS) + MOST_COLUMNS);
         for (int band = box.southE7 >> SQUARE_BITS; band <= box.northE7 >> SQUARE_BITS; band++) {

@@ -88,14 +88,6 @@ class SnapshotsTest {
     }
 
     @Test
-    void watersThatNoScanWatchesTakeNoRoom() {
-        addUnwatched(0, 0, 0);
-        run(0);
-
-        assertThat(found(at(0, 0), START_MS)).isEmpty();
-    }
-
-    @Test
     void theyGoOnAfterTheClockIsSetBack() {
         Track ship = add(0, 0, 0);
         run(10_000);
@@ -108,12 +100,6 @@ class SnapshotsTest {
     }
 
     private Track add(double eastM, double northM, double eastMps) {
-        Track track = addUnwatched(eastM, northM, eastMps);
-        tracks.radarCover.notePlotted(track);
-        return track;
-    }
-
-    private Track addUnwatched(double eastM, double northM, double eastMps) {
         clock.advanceTo(Math.max(START_MS, clock.nowMs()));
         Track track = tracks.add();
         track.begin(clock.nowMs(), clock.awakeMs());
