@@ -79,3 +79,19 @@ These were seen, and have no test yet.
 - Since the rules for a ship's next fix, storms have more spells of over 10 s with an unconfirmed twin (2.5 to 2.75, and 3.25 to 4.5), and `overflights` has more spurious tracks (0.06 to 0.08%).
 - `faults reboot-all` on three busy cores left 29.7% unsaved, against 16.8% on 0.13.0. That is one pair, and two pairs on seven cores were alike.
 - CI still passes contention, occasional waits and lateness under faults. Only the yardstick sees those.
+
+## From the redesigns of 0.14.0
+
+These too have no test yet.
+
+- In the simulation of 200 nodes at c835ddb8, a backlog after a 9 s stall made a false track of 141 m/s from several objects' plots. Three late plots made it live, and it counted as a double for 14 s. Later commits shifted that seed, and fixed nothing.
+- `new SimulatedCluster(12, 3, 3, 800)`, going by summaries, refuses a report for overload where none may be refused. It did so at 0bbe72dc too.
+- `NarrowLinkTest.soDoLinksThatNarrowToAQuarter` passes on three seeds, but fails with summaries switched off. Two tests of the harbor's names and of closed water also cross their bounds with almost any change to the tracker.
+- The checker's `STREAMS_DIFFER` fired in three runs on narrow links, with elections. It compares `epoch`, which may rightly differ for a held update. That is not proved to be the cause.
+- Real links at 40% of the need saved 30% where 34 is asked. At 55% there were elections and many stalled connections.
+- With the Java client, one pair of takeovers refused 11.8% of the next five seconds against 0.7% before the one deadline. A fix followed, and was not compared with the old build.
+- When all nodes are short of CPU alike, one is still called slow and hands its workers over, which once cost 4 s. In another such run all six workers ended on one node, and had not spread after 45 s.
+- A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.
+- A false vouch for old disks can revive moving tracks that had ended.
+- Radar masks have not met real clutter, nor a shard's edge. The container's image has never been built.
+- An audit of a flood on two cores was cut short with nine alerts of silent sensors unexplained. They came after the senders had stopped.
