@@ -849,6 +849,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-shows-new-track-late](playback-shows-new-track-late.md) | Playback lacked a new ship's first seconds, if a late report came from the minute before | fixed |
 | [player-omits-passing-ship](player-omits-passing-ship.md) | An incident's player does not draw a ship that passes between two reports | fixed |
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
+| [read-by-id-skips-the-barrier](read-by-id-skips-the-barrier.md) | A read by id can give an older version than a client has seen, at a node that is just hearing of the track | fixed |
 | [replaced-archive-hides-lost-alerts](replaced-archive-hides-lost-alerts.md) | Once a lost archive was replaced, the closed alerts that only it had were missing with no gap | fixed |
 | [restore-after-rewind-omits-ships](restore-after-rewind-omits-ships.md) | A backup that spanned a return to old disks played the minutes after it wrongly, and named no gap | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
