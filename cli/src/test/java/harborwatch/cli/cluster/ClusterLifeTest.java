@@ -46,14 +46,8 @@ final class ClusterLifeTest {
     }
 
     @AfterEach
-    void stopAll() throws IOException {
-        for (Process process : processes) {
-            process.descendants().forEach(node -> {
-                node.destroyForcibly();
-                node.onExit().join();
-            });
-            process.destroyForcibly().onExit().join();
-        }
+    void stopAll() throws IOException, InterruptedException {
+        Children.killAll(processes);
         folder.delete();
     }
 
@@ -98,7 +92,9 @@ final class ClusterLifeTest {
 
         ProcessHandle third = process(3);
         processes.forEach(Process::destroy);
-        processes.forEach(process -> process.onExit().join());
+        for (Process process : processes) {
+            process.waitFor();
+        }
         assertThat(third.isAlive()).isFalse();
         startCluster();
         report(4);

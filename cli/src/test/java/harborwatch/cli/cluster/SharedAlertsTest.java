@@ -52,8 +52,10 @@ final class SharedAlertsTest {
     }
 
     @AfterEach
-    void stopFeeds() throws IOException {
-        feeds.forEach(feed -> feed.destroyForcibly().onExit().join());
+    void stopFeeds() throws IOException, InterruptedException {
+        for (Process feed : feeds) {
+            feed.destroyForcibly().waitFor();
+        }
         folder.delete();
     }
 

@@ -34,14 +34,8 @@ final class SmallNodesFloodTest {
     }
 
     @AfterEach
-    void stopAll() throws IOException {
-        for (Process process : processes) {
-            process.descendants().forEach(node -> {
-                node.destroyForcibly();
-                node.onExit().join();
-            });
-            process.destroyForcibly().onExit().join();
-        }
+    void stopAll() throws IOException, InterruptedException {
+        Children.killAll(processes);
         folder.delete();
     }
 
