@@ -16,3 +16,26 @@ The storm and the national service are within the noise. At 400,000 a second the
 The likeliest causes are in the tracker: [heights](heights.md), and the [rules for a ship's next fix](next-fix.md).
 
 A second series, of that part alone, had all the fixes (bf44f461): 11.22, 9.94 and 11.41 µs, against 12.11, 10.20 and 11.54 for 0.13.0. So the 2% is within the noise between series.
+
+## After the first redesigns
+
+This is the same method, with the one deadline, the snapshots, screens by area, the links' budget and a precompiled build. The measured build still left unwatched waters out of its snapshots, which was then undone.
+The host was busy, and both builds were slower than above. A star marks a run in which it withheld over 100 CPU seconds. No run lost or doubled a report.
+
+| | 0.13.0 | redesigned |
+| --- | --- | --- |
+| Storm: worst 10 s p99, ms | 863, 4,383, 5,791 | 3,695*, 1,687, 3,583 |
+| Storm: that of accepted reports | 863, 4,191, 4,351 | 2,399*, 1,687, 2,479 |
+| Storm: p99 of seconds 60 to 70, with the flush and the kill | 831, 2,271, 1,135 | 1,087*, 699, 363 |
+| Storm: refused, % | 0, 12.9, 9.3 | 3.4*, 0.6, 3.0 |
+| Storm: observations a CPU second | 35,055, 22,684, 24,912 | 29,683*, 28,153, 28,231 |
+| 400,000 a second: µs an observation | 11.80*, 12.37, 12.47 | 11.11*, 10.75, 11.34 |
+| 400,000 a second: p99 to a screen, ms | 337*, 110, 104 | 335*, 119, 116 |
+| National: refused, % | void, 47.2*, 43.5* | 37.2*, 26.9*, 30.6* |
+| National: µs an observation | void, 43.1*, 41.6* | 31.5*, 26.7*, 29.2* |
+| National: worst 10 s p99 to a screen, ms | void, 3,199*, 3,631* | 4,063*, 3,919*, 4,287* |
+
+The void run's load was late. 0.13.0's first storm was the best of all six, and met the host at its quietest. In the other two pairs the redesigns did 1.24 and 1.13 times the work for the CPU, where the aim is 2.
+At 400,000 a second they took 0.87 and 0.91 of the CPU. The worst seconds of the redesigned storm were always its first ten. The national service refused less, but its screens waited longer at worst.
+
+One run each on a 32-core Xeon, with a precompiled build: `faults whole-brief` passed with nothing unsaved and a worst 10 s p99 of 377 ms. `faults reboot-all --objects 3000` passed on twelve cores, with a stall of 4.7 s and 5% unsaved.
