@@ -290,6 +290,12 @@ test('the page outlives a frozen node and a killed one, and its track never goes
   await soon(textOf('[role=option]')).toContain('ARGO');
   expect(await textOf('.corrected')()).toContain('Not confirmed');
   await press('Escape');
+
+  // The page may have gone home to the node that served it, which later tests read from.
+  if (killed === 1) {
+    cluster.restart(1);
+    await soon(async () => (await fetch(`${cluster.url(1)}/readyz`)).ok).toBe(true);
+  }
 });
 
 test('a selected ship off the screen is stale while the picture is frozen, and one that has left says when it was heard', async () => {
