@@ -37,13 +37,18 @@ public final class Identity {
     }
 
     public static long keyOf(String text) {
-        if (isPackable(text, "mmsi:", MMSI_DIGITS, '9')) {
-            return mmsi(Integer.parseInt(text, PREFIX_LENGTH, text.length(), 10));
+        long packed = packedKeyOf(text);
+        return packed != NONE
+                ? packed
+                : Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong() | Long.MIN_VALUE;
+    }
+
+    /** {@link #NONE} for a text that does not pack into its key. */
+    static long packedKeyOf(String text) {
+        if (text.length() == PREFIX_LENGTH + MMSI_DIGITS && text.startsWith("mmsi:")) {
+            return pack(text, MMSI, 10);
         }
-        if (isPackable(text, "icao:", ICAO_DIGITS, 'f')) {
-            return icao(Integer.parseInt(text, PREFIX_LENGTH, text.length(), 16));
-        }
-        return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong() | Long.MIN_VALUE;
+        return text.length() == PREFIX_LENGTH + ICAO_DIGITS && text.startsWith("icao:") ? pack(text, ICAO, 16) : NONE;
     }
 
     public static boolean isMmsi(long key) {
@@ -76,16 +81,16 @@ public final class Identity {
         return "mmsi:" + "0".repeat(MMSI_DIGITS - digits.length()) + digits;
     }
 
-    private static boolean isPackable(String text, String prefix, int digits, char highestDigit) {
-        if (text.length() != PREFIX_LENGTH + digits || !text.startsWith(prefix)) {
-            return false;
-        }
+    private static long pack(String text, long scheme, int radix) {
+        long number = 0;
         for (int i = PREFIX_LENGTH; i < text.length(); i++) {
             char digit = text.charAt(i);
-            if (!((digit >= '0' && digit <= '9') || (digit >= 'a' && digit <= highestDigit))) {
-                return false;
+            int value = digit <= '9' ? digit - '0' : digit >= 'a' ? digit - 'a' + 10 : -1;
+            if (value < 0 || value >= radix) {
+                return NONE;
             }
+            number = number * radix + value;
         }
-        return true;
+        return scheme | number;
     }
 }

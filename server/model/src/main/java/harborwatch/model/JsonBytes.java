@@ -6,6 +6,7 @@ import static harborwatch.model.ByteWriter.setLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.core.io.NumberOutput;
 
@@ -16,6 +17,14 @@ public final class JsonBytes {
 
     private static final long ONES = 0x0101010101010101L;
     private static final int EIGHT_DIGITS = 100_000_000;
+    private static final int THOUSAND = 1_000;
+    private static final int[] POWERS = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000};
+
+    /** Each number's digits, with their count in the top byte. */
+    private static final int[] UNDER_A_THOUSAND = IntStream.range(0, THOUSAND)
+            .mapToObj(number -> Words.of(Integer.toString(number)))
+            .mapToInt(digits -> (int) digits.first | digits.length << 24)
+            .toArray();
 
     /** A constant piece of JSON of up to 32 ASCII bytes. Storing its words is quicker than a call to copy them. */
     record Words(long first, long second, long third, long fourth, int length) {
@@ -36,14 +45,7 @@ public final class JsonBytes {
     }
 
     JsonBytes put(Words json) {
-        byte[] out = room(4 * Long.BYTES);
-        setLong(out, size, json.first);
-        setLong(out, size + 8, json.second);
-        if (json.length > 2 * Long.BYTES) {
-            setLong(out, size + 16, json.third);
-            setLong(out, size + 24, json.fourth);
-        }
-        size += json.length;
+        size = put(room(4 * Long.BYTES), size, json);
         return this;
     }
 
@@ -63,23 +65,13 @@ public final class JsonBytes {
     }
 
     public JsonBytes putNumber(long value) {
-        byte[] out = room(LONGEST_NUMBER);
-        size = Long.compareUnsigned(value, EIGHT_DIGITS) < 0
-                ? putShort(out, size, value, 1)
-                : putLong(out, size, value);
+        size = putNumber(room(LONGEST_NUMBER), size, value);
         return this;
     }
 
     /** Writes {@code scaled / 10^decimals}, with 1 to 7 decimals. */
     public JsonBytes putFixed(long scaled, int decimals) {
-        byte[] out = room(LONGEST_NUMBER);
-        out[size] = '-';
-        int at = size + (int) (scaled >>> 63);
-        long magnitude = Math.abs(scaled);
-        // The digits are written whole and the last ones moved up, since a division by a variable is slow.
-        at = magnitude < EIGHT_DIGITS ? putShort(out, at, magnitude, decimals + 1) : putLong(out, at, magnitude);
-        setLong(out, at - decimals, longAt(out, at - decimals) << 8 | '.');
-        size = at + 1;
+        size = putFixed(room(LONGEST_NUMBER), size, scaled, decimals);
         return this;
     }
 
@@ -103,25 +95,66 @@ public final class JsonBytes {
         return this;
     }
 
-    /** With leading zeros. */
-    JsonBytes putNineDigits(int value) {
-        byte[] out = room(LONGEST_NUMBER);
-        out[size] = (byte) ('0' + value / EIGHT_DIGITS);
-        size = putShort(out, size + 1, value % EIGHT_DIGITS, 8);
+    /** A track id, quoted, as {@link TrackRows#idText} spells it. */
+    public JsonBytes putId(long id) {
+        size = putId(room(LONGEST_NUMBER), size, id);
         return this;
     }
 
-    /** A track id, quoted, as {@link TrackRows#idText} spells it. */
-    public JsonBytes putId(long id) {
-        byte[] out = room(LONGEST_NUMBER);
+    // The static forms are for a caller that has made room for many fields at once. Each returns where it has ended.
+
+    static int put(byte[] out, int at, Words json) {
+        setLong(out, at, json.first);
+        if (json.length > Long.BYTES) {
+            setLong(out, at + 8, json.second);
+        }
+        if (json.length > 2 * Long.BYTES) {
+            setLong(out, at + 16, json.third);
+            setLong(out, at + 24, json.fourth);
+        }
+        return at + json.length;
+    }
+
+    static int putNumber(byte[] out, int at, long value) {
+        if (value < 0 || value >= THOUSAND) {
+            return putLarge(out, at, value);
+        }
+        int digits = UNDER_A_THOUSAND[(int) value];
+        setLong(out, at, digits);
+        return at + (digits >>> 24);
+    }
+
+    static int putFixed(byte[] out, int from, long scaled, int decimals) {
+        out[from] = '-';
+        long magnitude = Math.abs(scaled);
+        // A division by a variable is slow.
+        long whole =
+                decimals == 1 ? magnitude / 10 : decimals == 7 ? magnitude / 10_000_000 : magnitude / POWERS[decimals];
+        int at = putNumber(out, from + (int) (scaled >>> 63), whole);
+        return putFraction(out, at, magnitude - whole * POWERS[decimals], decimals);
+    }
+
+    private static int putFraction(byte[] out, int at, long fraction, int decimals) {
+        long digits = decimals == 1 ? fraction : eightDigits(fraction) >>> (Long.SIZE - Byte.SIZE * decimals);
+        setLong(out, at, (digits | '0' * ONES) << Byte.SIZE | '.');
+        return at + 1 + decimals;
+    }
+
+    /** With leading zeros. */
+    static int putNineDigits(byte[] out, int at, int value) {
+        out[at] = (byte) ('0' + value / EIGHT_DIGITS);
+        setLong(out, at + 1, eightDigits(value % EIGHT_DIGITS) | '0' * ONES);
+        return at + 9;
+    }
+
+    static int putId(byte[] out, int at, long id) {
         int count = 16 - Long.numberOfLeadingZeros(id | 1) / 4;
         long leading = id << (64 - 4 * count);
-        out[size] = '"';
-        setLong(out, size + 1, hexOf(leading >>> 32));
-        setLong(out, size + 9, hexOf(leading));
-        out[size + 1 + count] = '"';
-        size += count + 2;
-        return this;
+        out[at] = '"';
+        setLong(out, at + 1, hexOf(leading >>> 32));
+        setLong(out, at + 9, hexOf(leading));
+        out[at + 1 + count] = '"';
+        return at + count + 2;
     }
 
     /** Of the low 32 bits, the highest in the first byte. */
@@ -131,24 +164,30 @@ public final class JsonBytes {
         return nibbles + '0' * ONES + letters * ('a' - '0' - 10);
     }
 
-    /** Up to eight digits, as one word: the value is split into fours, then pairs, then digits, in all places at once. */
-    private static int putShort(byte[] out, int at, long value, int leastDigits) {
-        long high = value / 10_000;
+    /** As one word: the value is split into fours, then pairs, then digits, in all places at once. */
+    private static long eightDigits(long value) {
+        long high = (value * 109_951_163) >>> 40;
         long fours = high | (value - high * 10_000) << 32;
         long hundreds = (fours * 10_486) >>> 20 & 0x7f0000007fL;
         long pairs = hundreds | (fours - hundreds * 100) << 16;
         long tens = (pairs * 103) >>> 10 & 0x000f000f000f000fL;
-        long digits = tens | (pairs - tens * 10) << 8;
-        int zeroBits = Long.numberOfTrailingZeros(digits | 1L << (64 - 8 * leastDigits)) & -8;
-        setLong(out, at, digits >>> zeroBits | '0' * ONES);
-        return at + 8 - zeroBits / 8;
+        return tens | (pairs - tens * 10) << 8;
     }
 
-    private static int putLong(byte[] out, int at, long value) {
+    private static int putLarge(byte[] out, int from, long value) {
         long high = value / EIGHT_DIGITS;
-        return high <= 0 || high >= EIGHT_DIGITS
-                ? NumberOutput.outputLong(value, out, at)
-                : putShort(out, putShort(out, at, high, 1), value - high * EIGHT_DIGITS, 8);
+        if (value < 0 || high >= EIGHT_DIGITS) {
+            return NumberOutput.outputLong(value, out, from);
+        }
+        long leading = eightDigits(high == 0 ? value : high);
+        int zeroBits = Long.numberOfTrailingZeros(leading) & -Byte.SIZE;
+        setLong(out, from, leading >>> zeroBits | '0' * ONES);
+        int at = from + Long.BYTES - (zeroBits >>> 3);
+        if (high == 0) {
+            return at;
+        }
+        setLong(out, at, eightDigits(value - high * EIGHT_DIGITS) | '0' * ONES);
+        return at + Long.BYTES;
     }
 
     public JsonBytes putString(String text) {
@@ -171,6 +210,11 @@ public final class JsonBytes {
         return this;
     }
 
+    /** Takes in what the static forms have written. */
+    void extendTo(int end) {
+        size = end;
+    }
+
     public int size() {
         return size;
     }
@@ -182,7 +226,8 @@ public final class JsonBytes {
         return written;
     }
 
-    private byte[] room(int more) {
+    /** For the static forms, which go on from {@link #size}. */
+    byte[] room(int more) {
         return bytes.length - size >= more ? bytes : grow(more);
     }
 

@@ -41,17 +41,27 @@ public final class ObservationLines {
 
     /** Reads {@code bytes[from, to)}, which the caller may reuse afterwards. */
     public void feed(byte[] bytes, int from, int to) {
-        int start = from;
-        for (int end = lineEnd(bytes, start, to); end < to; end = lineEnd(bytes, start, to)) {
-            if (pendingLength == 0) {
-                readLine(bytes, start, end - start);
+        int lastInPlace = Math.min(to, bytes.length - PlainJsonLine.PADDING) - 1;
+        while (lastInPlace >= from && bytes[lastInPlace] != '\n') {
+            lastInPlace--;
+        }
+        for (int start = from, end; start < to; start = end + 1) {
+            // A plain line is read where it lies, which finds its end too.
+            end = pendingLength == 0 && start < lastInPlace ? reader.scanPlain(bytes, start) - 1 : -1;
+            if (end >= 0) {
+                readLine(bytes, start, end - start, true);
+                continue;
+            }
+            end = find(bytes, start, to, '\n', '\n');
+            if (end < to && pendingLength == 0) {
+                readLine(bytes, start, end - start, false);
             } else {
                 keep(bytes, start, end);
-                finish();
+                if (end < to) {
+                    finish();
+                }
             }
-            start = end + 1;
         }
-        keep(bytes, start, to);
     }
 
     /** Reads a last line that has no line break. */
@@ -59,7 +69,7 @@ public final class ObservationLines {
         long length = pendingLength;
         pendingLength = 0;
         if (length > 0) {
-            readLine(pending, 0, length);
+            readLine(pending, 0, length, false);
         }
     }
 
@@ -70,37 +80,20 @@ public final class ObservationLines {
 
     /** The first of two ASCII bytes, or {@code to}. It looks at eight bytes at a time. */
     public static int find(byte[] bytes, int from, int to, char one, char other) {
-        return find(bytes, from, to, one, other, other);
-    }
-
-    /** The same for three. */
-    public static int find(byte[] bytes, int from, int to, char one, char other, char third) {
         long ones = one * ONES;
         long others = other * ONES;
-        long thirds = third * ONES;
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {
             long word = ByteWriter.longAt(bytes, at);
-            long found = zerosIn(word ^ ones) | zerosIn(word ^ others) | zerosIn(word ^ thirds);
+            long found = zerosIn(word ^ ones) | zerosIn(word ^ others);
             if (found != 0) {
                 return at + (Long.bitCount((found - 1) & ~found) >>> 3);
             }
         }
-        while (at < to && bytes[at] != one && bytes[at] != other && bytes[at] != third) {
+        while (at < to && bytes[at] != one && bytes[at] != other) {
             at++;
         }
         return at;
-    }
-
-    private static int lineEnd(byte[] bytes, int from, int to) {
-        int at = from;
-        while (at <= to - 2 * Long.BYTES
-                && (zerosIn(ByteWriter.longAt(bytes, at) ^ ('\n' * ONES))
-                                | zerosIn(ByteWriter.longAt(bytes, at + Long.BYTES) ^ ('\n' * ONES)))
-                        == 0) {
-            at += 2 * Long.BYTES;
-        }
-        return find(bytes, at, to, '\n', '\n');
     }
 
     private static long zerosIn(long word) {
@@ -118,7 +111,7 @@ public final class ObservationLines {
         pendingLength = length;
     }
 
-    private void readLine(byte[] bytes, int from, long length) {
+    private void readLine(byte[] bytes, int from, long length, boolean isScanned) {
         line++;
         if (length > MAX_LINE_BYTES) {
             sensorOfInvalidLine = "";
@@ -131,9 +124,13 @@ public final class ObservationLines {
             return;
         }
         try {
-            reader.read(bytes, start, to, batch);
+            if (isScanned) {
+                reader.addScanned(batch);
+            } else {
+                reader.read(bytes, start, to, batch);
+            }
         } catch (FormatException e) {
-            sensorOfInvalidLine = batch.sensor[batch.size()]; // The row that was just taken back.
+            sensorOfInvalidLine = reader.sensor();
             listener.onInvalid(line, String.valueOf(e.getMessage()));
             return;
         }

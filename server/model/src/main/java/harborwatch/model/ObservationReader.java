@@ -1,37 +1,49 @@
 package harborwatch.model;
 
+import static harborwatch.model.ObservationField.ALT_M;
+import static harborwatch.model.ObservationField.BEARING_DEG;
+import static harborwatch.model.ObservationField.COURSE_DEG;
+import static harborwatch.model.ObservationField.EMERGENCY;
+import static harborwatch.model.ObservationField.ERR_ALT_M;
+import static harborwatch.model.ObservationField.ERR_AXIS_DEG;
+import static harborwatch.model.ObservationField.ERR_DEG;
+import static harborwatch.model.ObservationField.ERR_M;
+import static harborwatch.model.ObservationField.ERR_MINOR_M;
+import static harborwatch.model.ObservationField.HEADING_DEG;
+import static harborwatch.model.ObservationField.IDENTITY;
+import static harborwatch.model.ObservationField.KIND;
+import static harborwatch.model.ObservationField.LAT;
+import static harborwatch.model.ObservationField.LON;
+import static harborwatch.model.ObservationField.NAV_STATUS;
+import static harborwatch.model.ObservationField.SCAN;
+import static harborwatch.model.ObservationField.SENSOR;
+import static harborwatch.model.ObservationField.SEQ;
+import static harborwatch.model.ObservationField.SIGNAL_AGE_MS;
+import static harborwatch.model.ObservationField.SPEED_MPS;
+import static harborwatch.model.ObservationField.TIME;
+import static harborwatch.model.ObservationField.TO_BOW_M;
+import static harborwatch.model.ObservationField.TO_PORT_M;
+import static harborwatch.model.ObservationField.TO_STARBOARD_M;
+import static harborwatch.model.ObservationField.TO_STERN_M;
+
 import com.google.common.base.Strings;
-import java.time.format.DateTimeParseException;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Locale;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.exc.UnexpectedEndOfInputException;
 
 /** Reads observations from their lines of JSON, one at a time. {@link ObservationLines} finds the lines in a stream. */
 public final class ObservationReader {
-    static final String TIME_FORMS = "milliseconds since 1970, or RFC 3339 as in 2027-01-04T22:15:03.120Z";
-
     private static final Kind[] KINDS = Kind.values();
     private static final NavStatus[] NAV_STATUSES = NavStatus.values();
     private static final Emergency[] EMERGENCIES = Emergency.values();
     /** One bit for each field up to the last required one. */
-    private static final int REQUIRED = (2 << ObservationField.LON.ordinal()) - 1;
+    private static final int REQUIRED = 2 * LON.bit() - 1;
 
-    /** A busy gateway goes by the first of each that it finds. */
-    private static final int ID = 1 << ObservationField.SENSOR.ordinal() | 1 << ObservationField.SEQ.ordinal();
+    /** The same for the fields after the identity, which most lines lack. */
+    private static final int RARE = -2 * IDENTITY.bit();
 
-    /** A line that is not plain is seldom alone, and finding that out takes time. */
-    private static final int LINES_UNTIL_NEXT_TRY = 16;
-
-    private final PlainJsonLine plain = new PlainJsonLine();
+    private final LineValues line = new LineValues();
     private final ObservationRules rules = new ObservationRules();
     private final UnknownKeys unknown;
-    private int untilNextTry;
-    private Kind lastKind = Kind.UNKNOWN;
-    private String lastKindLabel = lastKind.name();
+    private final PlainJsonLine plain;
+    private byte[] padded = {};
 
     /** For lines that this program has written. */
     public ObservationReader() {
@@ -40,6 +52,7 @@ public final class ObservationReader {
 
     public ObservationReader(UnknownKeys unknown) {
         this.unknown = unknown;
+        plain = new PlainJsonLine(line, unknown);
     }
 
     /**
@@ -48,164 +61,114 @@ public final class ObservationReader {
      * @throws FormatException with a detail for the sender; the batch is then unchanged
      */
     public void read(byte[] bytes, int from, int to, Observations into) {
-        if (untilNextTry > 0) {
-            untilNextTry--;
-        } else if (readPlain(bytes, from, to, into)) {
-            return;
-        } else {
-            untilNextTry = LINES_UNTIL_NEXT_TRY;
+        if (!scanPlain(bytes, from, to)) {
+            scanAny(bytes, from, to);
         }
-        readAny(bytes, from, to, into);
+        addScanned(into);
     }
 
-    /** False, with the batch unchanged, unless the line is both plain and valid. */
-    boolean readPlain(byte[] bytes, int from, int to, Observations into) {
-        if (!plain.start(bytes, from, to)) {
-            return false;
+    /** See {@link PlainJsonLine#read}. */
+    int scanPlain(byte[] bytes, int from) {
+        return plain.read(bytes, from);
+    }
+
+    boolean scanPlain(byte[] bytes, int from, int to) {
+        int length = to - from;
+        if (padded.length <= length + PlainJsonLine.PADDING) {
+            padded = new byte[2 * (length + PlainJsonLine.PADDING)];
         }
-        int row = into.add("", 0, 0, 0, 0);
+        System.arraycopy(bytes, from, padded, 0, length);
+        padded[length] = '\n';
+        return plain.read(padded, 0) > length;
+    }
+
+    void scanAny(byte[] bytes, int from, int to) {
+        AnyJsonLine.read(bytes, from, to, line, unknown);
+    }
+
+    /** The one that the last line named before it went wrong, or else empty. */
+    String sensor() {
+        return line.text(SENSOR);
+    }
+
+    /** As {@link #read}, for the line that has just been scanned. */
+    void addScanned(Observations into) {
+        if ((line.given & REQUIRED) != REQUIRED) {
+            throw new FormatException(
+                    ObservationField.ALL[Integer.numberOfTrailingZeros(~line.given)].label + " is missing");
+        }
+        int row = into.add(
+                sensorAfter(into),
+                line.whole(SEQ, 0),
+                line.whole(TIME, 0),
+                Degrees.toE7(number(LAT, ObservationRules.LAT)),
+                Degrees.toE7(number(LON, ObservationRules.LON)));
         try {
-            readObject(plain, into, row);
-            return true;
-        } catch (FormatException e) {
-            into.resize(row);
-            return false;
-        }
-    }
-
-    void readAny(byte[] bytes, int from, int to, Observations into) {
-        int row = into.add("", 0, 0, 0, 0);
-        try (JsonParser in = ObservationJson.JSON.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
-            readObject(new AnyJsonLine(in, unknown), into, row);
+            setOptional(into, row);
+            rules.enforceNext(into, row);
         } catch (FormatException e) {
             into.resize(row);
             throw e;
-        } catch (JacksonException e) {
-            into.resize(row);
-            throw new FormatException(
-                    e instanceof UnexpectedEndOfInputException
-                            ? "the line ends in the middle of its JSON; each observation must be on one line"
-                            : "not valid JSON: " + e.getOriginalMessage());
         }
-    }
-
-    private void readObject(JsonLine in, Observations into, int row) {
-        int present = 0;
-        float bearingDeg = Float.NaN;
-        float errDeg = Float.NaN;
-        for (ObservationField field = in.next(); field != null; field = in.next()) {
-            switch (field) {
-                case SENSOR -> into.sensor[row] = sensor(in.text(), into, row);
-                case SEQ -> into.seq[row] = in.wholeNumber();
-                case TIME -> into.time[row] = time(in);
-                case LAT -> into.latE7[row] = Degrees.toE7(within(ObservationRules.LAT, in.number()));
-                case LON -> into.lonE7[row] = Degrees.toE7(within(ObservationRules.LON, in.number()));
-                case ERR_M -> into.errM[row] = (float) in.number();
-                case ERR_MINOR_M -> into.errMinorM[row] = (float) in.number();
-                case ERR_AXIS_DEG -> into.errAxisDeg[row] = (float) in.number();
-                case ALT_M -> into.altM[row] = (float) in.number();
-                case ERR_ALT_M -> into.errAltM[row] = (float) in.number();
-                case SPEED_MPS -> into.speedMps[row] = (float) in.number();
-                case COURSE_DEG -> into.courseDeg[row] = (float) in.number();
-                case SCAN -> into.scan[row] = scan(in);
-                case KIND -> into.kind[row] = kind(in).code();
-                case IDENTITY -> into.identityText[row] = Strings.emptyToNull(in.text());
-                case HEADING_DEG ->
-                    into.condition[row] =
-                            Condition.withHeading(into.condition[row], within(ObservationRules.HEADING, in.number()));
-                case NAV_STATUS ->
-                    into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), NAV_STATUSES));
-                case EMERGENCY ->
-                    into.condition[row] = Condition.with(into.condition[row], choice(in, in.text(), EMERGENCIES));
-                case TO_BOW_M, TO_STERN_M, TO_PORT_M, TO_STARBOARD_M ->
-                    into.outline[row] = withDistance(into.outline[row], field, in.number());
-                case SIGNAL_AGE_MS -> into.signalAgeMs[row] = signalAgeMs(in);
-                case BEARING_DEG -> bearingDeg = (float) in.number();
-                case ERR_DEG -> errDeg = (float) in.number();
-            }
-            if ((present & ID & 1 << field.ordinal()) != 0) {
-                throw new FormatException(field.label + " is given twice");
-            }
-            present |= 1 << field.ordinal();
-        }
-        if ((present & REQUIRED) != REQUIRED) {
-            throw new FormatException(
-                    ObservationField.ALL[Integer.numberOfTrailingZeros(~present)].label + " is missing");
-        }
-        if (!Float.isNaN(bearingDeg)) {
-            UntrackedReport.setBearing(into, row, bearingDeg, errDeg);
-        }
-        rules.enforceNext(into, row);
     }
 
     /** A run of one sensor shares one string, which later stages hash and compare once. */
-    private static String sensor(String name, Observations batch, int row) {
-        return row > 0 && batch.sensor[row - 1].equals(name) ? batch.sensor[row - 1] : name;
+    private String sensorAfter(Observations batch) {
+        String name = sensor();
+        return batch.size() > 0 && batch.sensor[batch.size() - 1].equals(name) ? batch.sensor[batch.size() - 1] : name;
     }
 
-    private static int signalAgeMs(JsonLine in) {
-        long ageMs = in.wholeNumber();
-        ObservationRules.SIGNAL_AGE.check(ageMs);
-        return (int) ageMs;
+    private void setOptional(Observations into, int row) {
+        into.errM[row] = (float) line.number(ERR_M);
+        into.errMinorM[row] = (float) line.number(ERR_MINOR_M);
+        into.errAxisDeg[row] = (float) line.number(ERR_AXIS_DEG);
+        into.altM[row] = (float) line.number(ALT_M);
+        into.errAltM[row] = (float) line.number(ERR_ALT_M);
+        into.speedMps[row] = (float) line.number(SPEED_MPS);
+        into.courseDeg[row] = (float) line.number(COURSE_DEG);
+        into.kind[row] = KINDS[(int) line.whole(KIND, 0)].code();
+        if (line.has(SCAN)) {
+            into.scan[row] = whole(SCAN, ObservationRules.SCAN);
+        }
+        if (line.has(IDENTITY)) {
+            into.identityText[row] = Strings.emptyToNull(line.text(IDENTITY));
+        }
+        if ((line.given & RARE) != 0) {
+            setRare(into, row);
+        }
     }
 
-    private static int withDistance(int outline, ObservationField side, double metres) {
-        new ObservationRules.Range(side.label, 0, Hull.MAX_METRES).check(metres);
-        int whole = (int) Math.round(metres);
-        return Outline.of(
-                side == ObservationField.TO_BOW_M ? whole : Outline.toBowM(outline),
-                side == ObservationField.TO_STERN_M ? whole : Outline.toSternM(outline),
-                side == ObservationField.TO_PORT_M ? whole : Outline.toPortM(outline),
-                side == ObservationField.TO_STARBOARD_M ? whole : Outline.toStarboardM(outline));
+    private void setRare(Observations into, int row) {
+        into.condition[row] = Condition.of(
+                EMERGENCIES[(int) line.whole(EMERGENCY, 0)],
+                NAV_STATUSES[(int) line.whole(NAV_STATUS, 0)],
+                number(HEADING_DEG, ObservationRules.HEADING));
+        into.outline[row] = Outline.of(metres(TO_BOW_M), metres(TO_STERN_M), metres(TO_PORT_M), metres(TO_STARBOARD_M));
+        if (line.has(SIGNAL_AGE_MS)) {
+            into.signalAgeMs[row] = (int) whole(SIGNAL_AGE_MS, ObservationRules.SIGNAL_AGE);
+        }
+        if (line.has(BEARING_DEG)) {
+            UntrackedReport.setBearing(into, row, (float) line.number(BEARING_DEG), (float) line.number(ERR_DEG));
+        }
     }
 
-    /** Checked here, where -1 is a value and not yet the mark of an absent one. */
-    private static long scan(JsonLine in) {
-        long scan = in.wholeNumber();
-        ObservationRules.SCAN.check(scan);
-        return scan;
+    private int metres(ObservationField side) {
+        return line.has(side)
+                ? (int) Math.round(number(side, new ObservationRules.Range(side.label, 0, Hull.MAX_METRES)))
+                : 0;
     }
 
-    private static double within(ObservationRules.Range range, double value) {
+    /** Checked here, before it is rounded. */
+    private double number(ObservationField field, ObservationRules.Range range) {
+        double value = line.number(field);
         range.check(value);
         return value;
     }
 
-    private static long time(JsonLine in) {
-        if (in.isNumber()) {
-            return Math.round(in.number());
-        }
-        try {
-            return Rfc3339.toMillis(in.text().replace(' ', 'T'));
-        } catch (DateTimeParseException | ArithmeticException e) {
-            throw in.mustBe(TIME_FORMS);
-        }
-    }
-
-    private Kind kind(JsonLine in) {
-        String label = in.text();
-        if (!label.equals(lastKindLabel)) {
-            lastKind = choice(in, label, KINDS);
-            lastKindLabel = label;
-        }
-        return lastKind;
-    }
-
-    private static <E extends Enum<E>> E choice(JsonLine in, String label, E[] choices) {
-        for (E choice : choices) {
-            if (choice.name().equalsIgnoreCase(label)) {
-                return choice;
-            }
-        }
-        throw in.mustBe(oneOf(choices));
-    }
-
-    /** The first of the choices stands for an absent value, so a refusal does not offer it. */
-    private static String oneOf(Enum<?>[] choices) {
-        List<String> labels = Arrays.stream(choices)
-                .skip(1)
-                .map(choice -> choice.name().toLowerCase(Locale.ROOT))
-                .toList();
-        return String.join(", ", labels.subList(0, labels.size() - 1)) + " or " + labels.getLast();
+    /** Checked here, where -1 is a value and not yet the mark of an absent one. */
+    private long whole(ObservationField field, ObservationRules.Range range) {
+        long value = line.whole(field, 0);
+        range.check(value);
+        return value;
     }
 }

@@ -143,7 +143,11 @@ public final class ObservationRules {
     }
 
     private static void enforceIdentity(Observations batch, int row, @Nullable String text) {
-        if (text != null) {
+        long packed = text == null ? Identity.NONE : Identity.packedKeyOf(text);
+        if (packed != Identity.NONE) {
+            batch.identity[row] = packed;
+            batch.identityText[row] = null;
+        } else if (text != null) {
             checkText("identity", text);
             batch.setIdentity(row, text);
         } else if (!Identity.isPacked(batch.identity[row])) {

@@ -1,281 +1,321 @@
 package harborwatch.model;
 
+import static harborwatch.model.ByteWriter.longAt;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harborwatch.model.ObservationField.Form;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
 
 /**
- * Reads the lines that nearly all senders write, eight bytes at a time: known keys, ASCII strings without escapes, and
- * numbers without exponents. At anything else it gives up, and leaves the line to {@link AnyJsonLine}. It never says that
- * a line is wrong.
+ * Reads the lines that nearly all senders write, in one pass and eight bytes at a time: flat objects, strings without escapes, and
+ * numbers without exponents. It expects the keys in the order of the line before. At anything else it gives up, and leaves the line to
+ * {@link AnyJsonLine}. It never says that a line is wrong.
  */
-final class PlainJsonLine implements JsonLine {
+final class PlainJsonLine {
+    static final int NOT_PLAIN = -1;
+
+    /** Reads reach this far past the line break. What they find there is ignored. */
+    static final int PADDING = 3 * Long.BYTES;
+
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = ONES << 7;
-
-    /** Reads reach this far past the line's end. What they find there is ignored. */
-    private static final int PADDING = 3 * Long.BYTES;
 
     /** So many digits, and these powers of ten, are exact in a double. One division then rounds as a parser must. */
     private static final int EXACT_DIGITS = 15;
 
-    private static final int MOST_WHOLE_DIGITS = 18;
-    private static final long[] POWERS = new long[EXACT_DIGITS + 1];
+    private static final int LONGEST_NUMBER = 40;
+    private static final int MOST_KEYS = 64;
+    private static final long[] POWERS =
+            LongStream.iterate(1, power -> 10 * power).limit(EXACT_DIGITS + 1).toArray();
+    private static final Map<String, ObservationField> BY_LABEL =
+            Arrays.stream(ObservationField.ALL).collect(Collectors.toMap(field -> field.label, field -> field));
 
-    /** For each field, its quoted key as two words, and then their masks. */
-    private static final long[] KEYS = new long[4 * ObservationField.ALL.length];
+    /** Bytes that may come again. */
+    private static class Literal {
+        final int length;
+        private final long firstMask;
+        private final long secondMask;
+        private final long first;
+        private final long second;
+        private final byte @Nullable [] rest;
 
-    private static final int FIELDS = ObservationField.ALL.length;
-    private static final int[] KEY_BYTES = new int[FIELDS];
+        Literal(byte[] bytes, int from, int to) {
+            length = to - from;
+            firstMask = maskOf(length);
+            secondMask = maskOf(length - Long.BYTES);
+            first = longAt(bytes, from) & firstMask;
+            second = longAt(bytes, from + Long.BYTES) & secondMask;
+            rest = length > 2 * Long.BYTES ? Arrays.copyOfRange(bytes, from + 2 * Long.BYTES, to) : null;
+        }
 
-    @SuppressWarnings(
-            "StaticAssignmentOfThrowable") // It is only a signal, and a stack trace would cost more than the line.
-    private static final FormatException NOT_PLAIN = new FormatException("the line is not plain");
+        final boolean isAt(byte[] bytes, int at) {
+            return (((longAt(bytes, at) & firstMask) ^ first)
+                                    | ((longAt(bytes, at + Long.BYTES) & secondMask) ^ second))
+                            == 0
+                    && (rest == null || isRestAt(bytes, at));
+        }
 
-    static {
-        Arrays.setAll(POWERS, exponent -> Math.powExact(10L, exponent));
-        for (int field = 0; field < FIELDS; field++) {
-            byte[] key = ('"' + ObservationField.ALL[field].label + '"').getBytes(ISO_8859_1);
-            KEY_BYTES[field] = key.length;
-            setWords(KEYS, field, Arrays.copyOf(key, 2 * Long.BYTES), 0, key.length);
+        private boolean isRestAt(byte[] bytes, int at) {
+            int to = Math.min(at + length, bytes.length);
+            return Arrays.equals(bytes, at + 2 * Long.BYTES, to, rest, 0, length - 2 * Long.BYTES);
+        }
+
+        private static long maskOf(int bytes) {
+            return bytes <= 0 ? 0 : bytes >= Long.BYTES ? -1 : ~(-1L << (Byte.SIZE * bytes));
         }
     }
 
-    /** By field, and last for a line's start: the field that came next the last time. */
-    private final byte[] follower = new byte[FIELDS + 1];
+    /** All that comes between two values, or before the first, or after the last with the line break. */
+    private static final class Key extends Literal {
+        /** The brace or the comma. */
+        final byte mark;
+        /** Null if its value is passed over. */
+        final @Nullable ObservationField field;
 
-    /** By field. A run of one sensor shares one string, which later stages hash and compare once. */
-    private final String[] lastText = new String[FIELDS];
+        final @Nullable Form form;
+        final int place;
+        final int bit;
 
-    /** The same in quotes, as in {@link #KEYS}. A longer text matches nothing. */
-    private final long[] lastWords = new long[4 * FIELDS];
+        @Nullable
+        Key follower;
 
-    private byte[] padded = {};
-    private byte[] bytes = padded;
-    private int at;
-    private int closingBrace;
-    private int field;
-    private long digits;
+        /** Its last text, in quotes. A run of one sensor thus shares one string, which later stages hash and compare once. */
+        @Nullable
+        Literal quoted;
 
-    PlainJsonLine() {
-        Arrays.fill(lastText, "");
-        Arrays.setAll(lastWords, word -> word % 4 == 0 ? 1 : 0);
-        for (int each = 0; each < FIELDS - 1; each++) {
-            follower[each] = (byte) (each + 1);
+        String text = "";
+        long valueOfText;
+
+        Key(byte[] bytes, int from, int to, byte mark, @Nullable ObservationField field) {
+            super(bytes, from, to);
+            this.mark = mark;
+            this.field = field;
+            form = field == null ? null : field.form;
+            place = field == null ? 0 : field.ordinal();
+            bit = field == null ? 0 : field.bit();
         }
     }
 
-    /** False if the line is not between braces. The closing one ends every loop here. */
-    boolean start(byte[] line, int from, int to) {
-        while (to > from && (line[to - 1] == '\r' || line[to - 1] == ' ')) {
-            to--;
-        }
-        if (to - from < 2 || line[from] != '{' || line[to - 1] != '}') {
-            return false;
-        }
-        bytes = line;
-        at = from;
-        if (to + PADDING > line.length) {
-            padded = padded.length < to - from + PADDING ? new byte[to - from + PADDING] : padded;
-            System.arraycopy(line, from, padded, 0, to - from);
-            bytes = padded;
-            at = 0;
-        }
-        closingBrace = at + to - from - 1;
-        field = FIELDS;
-        return true;
+    private final LineValues line;
+    private final UnknownKeys unknown;
+    private final List<Key> keys = new ArrayList<>();
+    private final Key start = new Key(new byte[PADDING], 0, 0, (byte) 0, null);
+
+    PlainJsonLine(LineValues into, UnknownKeys unknown) {
+        line = into;
+        this.unknown = unknown;
     }
 
-    @Override
-    public @Nullable ObservationField next() {
-        return at == closingBrace ? null : isAsLastTime() ? ObservationField.ALL[field] : findNext();
-    }
-
-    /** Passes over the key that came next the last time, if it is there with no space or null. */
-    private boolean isAsLastTime() {
-        byte[] line = bytes;
-        int expected = follower[field];
-        int colon = at + 1 + KEY_BYTES[expected];
-        if (line[at] != (field == FIELDS ? '{' : ',')
-                || !matches(KEYS, expected, at + 1)
-                || line[colon] != ':'
-                || line[colon + 1] == ' '
-                || line[colon + 1] == 'n') {
-            return false;
-        }
-        at = colon + 1;
-        field = expected;
-        return true;
-    }
-
-    private @Nullable ObservationField findNext() {
-        while (at != closingBrace) {
-            passOver(field == FIELDS ? '{' : ',');
-            readKey();
-            passOver(':');
-            if (bytes[at] != 'n') {
-                return ObservationField.ALL[field];
+    /** Returns where the next line begins, or {@link #NOT_PLAIN}. A line break must come, with the {@link #PADDING} after it. */
+    int read(byte[] bytes, int from) {
+        int given = 0;
+        int at = from;
+        for (Key last = start; at != NOT_PLAIN; ) {
+            Key key = last.follower;
+            if (key == null || !key.isAt(bytes, at)) {
+                key = findKey(last, bytes, at);
             }
-            require((int) ByteWriter.longAt(bytes, at) == ('n' | 'u' << 8 | 'l' << 16 | 'l' << 24));
-            at += 4;
+            if (key == null || (given & key.bit) != 0) {
+                break;
+            }
+            at += key.length;
+            if (key.mark == '}') {
+                line.given = given;
+                return at;
+            }
+            at = skipSpaces(bytes, at);
+            byte first = bytes[at];
+            if (first == '"') {
+                at = readText(key, bytes, at);
+            } else if (first <= '9') {
+                at = readNumber(key, bytes, at);
+            } else {
+                at = passWord(key, bytes, at);
+                given ^= key.bit;
+            }
+            given ^= key.bit;
+            last = key;
         }
-        return null;
-    }
-
-    @Override
-    public String text() {
-        if (matches(lastWords, field, at)) {
-            at += lastText[field].length() + 2;
-            return lastText[field];
-        }
-        return newText();
-    }
-
-    private String newText() {
-        require(bytes[at] == '"');
-        int from = at + 1;
-        int to = from;
-        long stops;
-        while ((stops = stopsInText(ByteWriter.longAt(bytes, to))) == 0 && to < closingBrace) {
-            to += Long.BYTES;
-        }
-        to += Long.numberOfTrailingZeros(stops) >>> 3;
-        require(to < closingBrace && bytes[to] == '"');
-        at = to + 1;
-        if (!holds(lastText[field], from, to)) {
-            lastText[field] = new String(bytes, from, to - from, ISO_8859_1);
-            setWords(lastWords, field, bytes, from - 1, at);
-        }
-        return lastText[field];
-    }
-
-    @Override
-    public double number() {
-        // Most are positive, with under eight digits on each side of the point.
-        long whole = ByteWriter.longAt(bytes, at) ^ ('0' * ONES);
-        int count = digitsIn(whole);
-        if (count == 0 || count == Long.BYTES || bytes[at + count] != '.' || (count > 1 && (byte) whole == 0)) {
-            return anyNumber();
-        }
-        long fraction = ByteWriter.longAt(bytes, at + count + 1) ^ ('0' * ONES);
-        int decimals = digitsIn(fraction);
-        if (decimals == 0 || decimals == Long.BYTES) {
-            return anyNumber();
-        }
-        at += count + 1 + decimals;
-        return (double) (valueOf(whole, count) * POWERS[decimals] + valueOf(fraction, decimals)) / POWERS[decimals];
-    }
-
-    private double anyNumber() {
-        int from = at;
-        int sign = bytes[from] == '-' ? 1 : 0;
-        at += sign;
-        int count = readWholePart();
-        int decimals = 0;
-        if (bytes[at] == '.') {
-            at++;
-            decimals = readDigits();
-            require(decimals > 0);
-        }
-        if (count + decimals > EXACT_DIGITS || (sign == 1 && digits == 0)) {
-            return unusualNumber(from, decimals);
-        }
-        return (double) (digits * (1 - 2 * sign)) / POWERS[decimals];
-    }
-
-    @Override
-    public long wholeNumber() {
-        require(readWholePart() <= MOST_WHOLE_DIGITS);
-        return digits;
-    }
-
-    @Override
-    public boolean isNumber() {
-        return bytes[at] != '"';
-    }
-
-    @Override
-    public FormatException mustBe(String expected) {
         return NOT_PLAIN;
     }
 
-    private double unusualNumber(int from, int decimals) {
-        require(decimals > 0 && at - from < 40);
-        return NumberInput.parseDouble(new String(bytes, from, at - from, ISO_8859_1), true);
-    }
-
-    /** And over a space after it. */
-    private void passOver(char mark) {
-        require(bytes[at] == mark);
-        at += bytes[at + 1] == ' ' ? 2 : 1;
-    }
-
-    private void readKey() {
-        int found = follower[field];
-        for (int tried = 0; !matches(KEYS, found, at); tried++) {
-            require(tried < FIELDS);
-            found = tried;
+    private int readNumber(Key key, byte[] bytes, int from) {
+        boolean isNegative = bytes[from] == '-';
+        int at = isNegative ? from + 1 : from;
+        long word = longAt(bytes, at) ^ ('0' * ONES);
+        int count = digitsIn(word);
+        if (count == 0 || ((byte) word == 0 && count > 1)) {
+            return NOT_PLAIN;
         }
-        follower[field] = (byte) found;
-        field = found;
-        at += KEY_BYTES[found];
-    }
-
-    private boolean matches(long[] words, int ofField, int from) {
-        int first = 4 * ofField;
-        return (((ByteWriter.longAt(bytes, from) & words[first + 2]) ^ words[first])
-                        | ((ByteWriter.longAt(bytes, from + Long.BYTES) & words[first + 3]) ^ words[first + 1]))
-                == 0;
-    }
-
-    private static void setWords(long[] words, int field, byte[] text, int from, int to) {
-        for (int word = 0; word < 2; word++) {
-            int count = Math.clamp(to - from - (long) word * Long.BYTES, 0, Long.BYTES);
-            long mask = ~(-1L << (4 * count) << (4 * count));
-            words[4 * field + word] = ByteWriter.longAt(text, from + word * Long.BYTES) & mask;
-            words[4 * field + word + 2] = to - from > 2 * Long.BYTES ? 0 : mask;
+        long digits = valueOf(word, count);
+        if (count == Long.BYTES) {
+            // Any digits after these sixteen match no key.
+            word = longAt(bytes, at + Long.BYTES) ^ ('0' * ONES);
+            int more = digitsIn(word);
+            digits = digits * POWERS[more] + valueOf(word, more);
+            count += more;
         }
-    }
-
-    /** Its lowest bit is in the first byte that is a quote, a backslash, a control or not ASCII. */
-    private static long stopsInText(long word) {
-        return (word | (word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES))
-                & HIGH_BITS;
-    }
-
-    private boolean holds(String text, int from, int to) {
-        if (text.length() != to - from) {
-            return false;
-        }
-        for (int i = to - from - 1; i >= 0; i--) {
-            if (text.charAt(i) != bytes[from + i]) {
-                return false;
+        at += count;
+        int decimals = 0;
+        if (bytes[at] == '.') {
+            int more;
+            do {
+                word = longAt(bytes, at + 1 + decimals) ^ ('0' * ONES);
+                more = digitsIn(word);
+                digits = digits * POWERS[more] + valueOf(word, more);
+                decimals += more;
+            } while (more == Long.BYTES);
+            at += 1 + decimals;
+            if (decimals == 0) {
+                return NOT_PLAIN;
             }
         }
-        return true;
+        boolean isExact = count + decimals <= EXACT_DIGITS && (digits != 0 || !isNegative);
+        if (key.form == Form.NUMBER && isExact) {
+            line.values[key.place] =
+                    Double.doubleToRawLongBits((double) (isNegative ? -digits : digits) / POWERS[decimals]);
+        } else if (decimals == 0 && !isNegative && (key.form == Form.WHOLE || (key.form == Form.TIME && isExact))) {
+            line.values[key.place] = digits;
+        } else {
+            return at - from < LONGEST_NUMBER ? keepUnusual(key, bytes, from, at, decimals) : NOT_PLAIN;
+        }
+        return at;
     }
 
-    private int readWholePart() {
-        digits = 0;
-        boolean startsWithZero = bytes[at] == '0';
-        int count = readDigits();
-        require(count == 1 || (count > 1 && !startsWithZero));
-        return count;
+    private int keepUnusual(Key key, byte[] bytes, int from, int to, int decimals) {
+        if (key.form == null) {
+            return to;
+        }
+        if (decimals == 0 || (key.form != Form.NUMBER && key.form != Form.TIME)) {
+            return NOT_PLAIN;
+        }
+        double number = NumberInput.parseDouble(new String(bytes, from, to - from, ISO_8859_1), true);
+        line.values[key.place] = key.form == Form.TIME ? Math.round(number) : Double.doubleToRawLongBits(number);
+        return to;
     }
 
-    /** Appends them to {@link #digits}, which may overflow, and returns how many there were. */
-    private int readDigits() {
-        int from = at;
-        int count;
-        do {
-            long word = ByteWriter.longAt(bytes, at) ^ ('0' * ONES);
-            count = digitsIn(word);
-            digits = digits * POWERS[count] + valueOf(word, count);
-            at += count;
-        } while (count == Long.BYTES);
-        return at - from;
+    @SuppressWarnings("ReferenceEquality") // Storing a reference costs the collector's barrier.
+    private int readText(Key key, byte[] bytes, int from) {
+        Literal quoted = key.quoted;
+        int to = quoted != null && quoted.isAt(bytes, from) ? from + quoted.length : readNewText(key, bytes, from);
+        if (key.form != null) {
+            line.values[key.place] = key.valueOfText;
+            if (line.texts[key.place] != key.text) {
+                line.texts[key.place] = key.text;
+            }
+        }
+        return to;
+    }
+
+    private static int readNewText(Key key, byte[] bytes, int from) {
+        int to = endOfText(bytes, from);
+        String text = to == NOT_PLAIN ? null : decode(bytes, from, to);
+        long value = text == null || key.field == null ? 0 : key.field.valueOfText(text);
+        if (text == null || value == ObservationField.NO_VALUE) {
+            return NOT_PLAIN;
+        }
+        // The next line has another identity.
+        key.quoted = key.field == ObservationField.IDENTITY ? null : new Literal(bytes, from, to);
+        key.text = text;
+        key.valueOfText = value;
+        return to;
+    }
+
+    /** A null is as good as no value. Only an unknown key may be true or false. */
+    private static int passWord(Key key, byte[] bytes, int at) {
+        long word = longAt(bytes, at);
+        if ((int) word == ('n' | 'u' << 8 | 'l' << 16 | 'l' << 24)
+                || (key.form == null && (int) word == ('t' | 'r' << 8 | 'u' << 16 | 'e' << 24))) {
+            return at + 4;
+        }
+        boolean isFalse = (int) word == ('f' | 'a' << 8 | 'l' << 16 | 's' << 24) && bytes[at + 4] == 'e';
+        return key.form == null && isFalse ? at + 5 : NOT_PLAIN;
+    }
+
+    /** Null if no key may come there. */
+    @SuppressWarnings("ReferenceEquality")
+    private @Nullable Key findKey(Key last, byte[] bytes, int at) {
+        Key found = null;
+        for (int i = 0; i < keys.size() && found == null; i++) {
+            found = keys.get(i).isAt(bytes, at) ? keys.get(i) : null;
+        }
+        found = found == null ? learnKey(bytes, at) : found;
+        last.follower = found != null && (found.mark == '{') == (last == start) ? found : null;
+        return last.follower;
+    }
+
+    private @Nullable Key learnKey(byte[] bytes, int from) {
+        if (keys.size() == MOST_KEYS) {
+            keys.clear();
+            start.follower = null;
+            return null;
+        }
+        int at = skipSpaces(bytes, from);
+        byte mark = bytes[at];
+        if (mark != '{' && mark != ',' && mark != '}') {
+            return null;
+        }
+        at = skipSpaces(bytes, at + 1);
+        ObservationField field = null;
+        if (mark == '}') {
+            at += bytes[at] == '\r' ? 1 : 0;
+        } else {
+            int to = bytes[at] == '"' ? endOfText(bytes, at) : NOT_PLAIN;
+            String name = to == NOT_PLAIN ? null : decode(bytes, at, to);
+            if (name == null) {
+                return null;
+            }
+            field = BY_LABEL.get(name);
+            if (field == null) {
+                unknown.add(name);
+            }
+            at = skipSpaces(bytes, to);
+        }
+        if (bytes[at] != (mark == '}' ? '\n' : ':')) {
+            return null;
+        }
+        keys.add(new Key(bytes, from, at + 1, mark, field));
+        return keys.getLast();
+    }
+
+    /** From an opening quote to just after the closing one. */
+    private static int endOfText(byte[] bytes, int from) {
+        int at = from + 1;
+        long stops;
+        while ((stops = stopsInText(longAt(bytes, at))) == 0) {
+            at += Long.BYTES;
+        }
+        at += Long.numberOfTrailingZeros(stops) >>> 3;
+        return bytes[at] == '"' && at - from < ObservationLines.MAX_LINE_BYTES ? at + 1 : NOT_PLAIN;
+    }
+
+    /** What lies between the quotes, or null if that may not be UTF-8. */
+    private static @Nullable String decode(byte[] bytes, int from, int to) {
+        String text = new String(bytes, from + 1, to - from - 2, UTF_8);
+        return text.indexOf('\uFFFD') < 0 ? text : null;
+    }
+
+    private static int skipSpaces(byte[] bytes, int from) {
+        int at = from;
+        while (bytes[at] == ' ') {
+            at++;
+        }
+        return at;
+    }
+
+    /** Its lowest bit is in the first byte that is a quote, a backslash or a control. */
+    private static long stopsInText(long word) {
+        return ((word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES))
+                & ~word
+                & HIGH_BITS;
     }
 
     /** How many of its low bytes are below ten. */
@@ -286,14 +326,8 @@ final class PlainJsonLine implements JsonLine {
     /** Of up to eight digits, the first in the lowest byte: pairs are joined, then fours, then all. */
     private static long valueOf(long digits, int count) {
         long word = digits << (32 - 4 * count) << (32 - 4 * count);
-        word = (word * 10 + (word >>> 8)) & 0x00ff00ff00ff00ffL;
-        word = (word * 100 + (word >>> 16)) & 0x0000ffff0000ffffL;
-        return (word * 10_000 + (word >>> 32)) & 0xffffffffL;
-    }
-
-    private static void require(boolean isPlain) {
-        if (!isPlain) {
-            throw NOT_PLAIN;
-        }
+        word = (word * (10 << 8 | 1)) >>> 8 & 0x00ff00ff00ff00ffL;
+        word = (word * (100 << 16 | 1)) >>> 16 & 0x0000ffff0000ffffL;
+        return (word * (10_000L << 32 | 1)) >>> 32;
     }
 }

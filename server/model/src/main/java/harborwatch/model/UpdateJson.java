@@ -1,5 +1,11 @@
 package harborwatch.model;
 
+import static harborwatch.model.JsonBytes.put;
+import static harborwatch.model.JsonBytes.putFixed;
+import static harborwatch.model.JsonBytes.putId;
+import static harborwatch.model.JsonBytes.putNineDigits;
+import static harborwatch.model.JsonBytes.putNumber;
+
 import com.google.common.base.Strings;
 import harborwatch.model.JsonBytes.Words;
 import java.util.Arrays;
@@ -51,6 +57,10 @@ public final class UpdateJson {
     private static final Words EPOCH = key("epoch");
     private static final Words COMMITTED_EPOCH = key("committed_epoch");
     private static final Words APPLIED = Words.of(",\"applied\":{");
+    private static final Words LINE_END = Words.of("}\n");
+    /** With every number at its longest. */
+    private static final int LONGEST_WITHOUT_TEXTS = 512;
+
     private static final int DEGREE_DECIMALS = 7;
     private static final int TENTHS_IN_A_CIRCLE = 3600;
     private static final int END = -1;
@@ -73,36 +83,94 @@ public final class UpdateJson {
             long committedEpoch,
             Names names) {
         EntriesByRow applied = lineage == null ? null : new EntriesByRow(lineage, rows.size());
+        var origin = writeOrigin(new JsonBytes(), shard, epoch);
+        byte[] ending =
+                (committedEpoch == epoch ? origin : origin.put(COMMITTED_EPOCH).putNumber(committedEpoch)).take();
         for (int row = 0; row < rows.size(); row++) {
             long identity = rows.identity(row);
-            openObject(out, rows, row, shard, epoch, identity == Identity.NONE ? null : names.find(identity));
-            if (committedEpoch != epoch) {
-                out.put(COMMITTED_EPOCH).putNumber(committedEpoch);
-            }
+            writeState(out, rows, row, identity == Identity.NONE ? null : names.find(identity));
+            out.put(ending);
             if (applied != null) {
                 applied.write(out, row);
             }
-            out.put('}').put('\n');
+            out.put(LINE_END);
         }
     }
 
     /** Writes one update without its closing brace, so that the caller can add fields. */
     public static void openObject(JsonBytes out, TrackRows rows, int row, int shard, long epoch, @Nullable Name name) {
+        writeState(out, rows, row, name);
+        writeOrigin(out, shard, epoch);
+    }
+
+    private static JsonBytes writeOrigin(JsonBytes out, int shard, long epoch) {
+        return out.put(SHARD).putNumber(shard).put(EPOCH).putNumber(epoch);
+    }
+
+    private static void writeState(JsonBytes out, TrackRows rows, int row, @Nullable Name name) {
+        byte[] bytes = out.room(LONGEST_WITHOUT_TEXTS);
+        int at = putMotion(bytes, putHead(bytes, out.size(), rows, row), rows, row);
+        at = put(bytes, at, KIND[rows.kind(row).ordinal()]);
+        long identity = rows.identity(row);
+        if (Identity.isMmsi(identity)) {
+            at = putNineDigits(bytes, put(bytes, at, MMSI), (int) identity);
+            bytes[at++] = '"';
+        }
+        out.extendTo(at);
+        if (identity != Identity.NONE
+                || rows.formerKey(row) != 0
+                || rows.condition(row) != Condition.NONE
+                || name != null) {
+            writeParticulars(out, rows, row, name);
+        }
+        bytes = out.room(LONGEST_WITHOUT_TEXTS);
+        at = putFlags(bytes, out.size(), rows.flags(row));
+        at = putIfKnown(bytes, at, HEARD, Sources.heardMs(rows, row));
+        at = putIfKnown(bytes, at, SEEN, Sources.seenMs(rows, row));
+        out.extendTo(Sources.haveParted(rows, row) ? put(bytes, at, PARTED) : at);
+    }
+
+    private static int putHead(byte[] out, int from, TrackRows rows, int row) {
         Status status = rows.status(row);
-        out.put(TRACK).putId(rows.id(row));
-        out.put(VERSION).putNumber(rows.version(row));
-        out.put(STATUS[status.ordinal()]);
-        if (rows.isUnconfirmed(row)) {
-            out.put(UNCONFIRMED);
+        int at = putId(out, put(out, from, TRACK), rows.id(row));
+        at = putNumber(out, put(out, at, VERSION), rows.version(row));
+        at = put(out, at, STATUS[status.ordinal()]);
+        at = rows.isUnconfirmed(row) ? put(out, at, UNCONFIRMED) : at;
+        return status == Status.MERGED ? putId(out, put(out, at, INTO), rows.mergedInto(row)) : at;
+    }
+
+    private static int putMotion(byte[] out, int from, TrackRows rows, int row) {
+        double east = rows.eastMps(row);
+        double north = rows.northMps(row);
+        double speed = Math.sqrt(east * east + north * north);
+        long course = Math.round(Degrees.course(east, north) * 10);
+        int at = putNumber(out, put(out, from, TIME), rows.time(row));
+        at = putFixed(out, put(out, at, LAT), rows.latE7(row), DEGREE_DECIMALS);
+        at = putFixed(out, put(out, at, LON), rows.lonE7(row), DEGREE_DECIMALS);
+        at = putTenths(out, at, ALTITUDE, rows.altM(row));
+        if (Double.isFinite(speed)) {
+            at = putFixed(out, put(out, at, SPEED), Math.round(speed * 100), 2);
+            at = putFixed(out, put(out, at, COURSE), course + (course >> 63 & TENTHS_IN_A_CIRCLE), 1);
         }
-        if (status == Status.MERGED) {
-            out.put(INTO).putId(rows.mergedInto(row));
-        }
-        writeMotion(out, rows, row);
-        out.put(KIND[rows.kind(row).ordinal()]);
-        if (Identity.isMmsi(rows.identity(row))) {
-            out.put(MMSI).putNineDigits((int) rows.identity(row)).put('"');
-        } else {
+        return putTenths(out, at, ERROR, rows.errM(row));
+    }
+
+    private static int putFlags(byte[] out, int from, int flags) {
+        int at = (flags & TrackRows.FLAG_IDENTITY_CORRECTED) != 0 ? put(out, from, CORRECTED) : from;
+        at = (flags & TrackRows.FLAG_COASTING) != 0 ? put(out, at, COASTING) : at;
+        return (flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0 ? put(out, at, CONFLICT) : at;
+    }
+
+    private static int putTenths(byte[] out, int at, Words key, float value) {
+        return Float.isFinite(value) ? putFixed(out, put(out, at, key), Math.round(value * 10), 1) : at;
+    }
+
+    private static int putIfKnown(byte[] out, int at, Words key, long value) {
+        return value == 0 ? at : putNumber(out, put(out, at, key), value);
+    }
+
+    private static void writeParticulars(JsonBytes out, TrackRows rows, int row, @Nullable Name name) {
+        if (!Identity.isMmsi(rows.identity(row))) {
             writeIfPresent(out, IDENTITY, Identity.text(rows.identity(row), rows.identityText(row)));
         }
         writeIfPresent(out, FORMERLY, rows.formerly(row));
@@ -115,38 +183,6 @@ public final class UpdateJson {
             writeIfKnown(out, BEAM, name.hull().beamM());
             writeVoyage(out, name.voyage());
         }
-        if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0) {
-            out.put(CORRECTED);
-        }
-        if ((rows.flags(row) & TrackRows.FLAG_COASTING) != 0) {
-            out.put(COASTING);
-        }
-        if ((rows.flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0) {
-            out.put(CONFLICT);
-        }
-        writeIfKnown(out, HEARD, Sources.heardMs(rows, row));
-        writeIfKnown(out, SEEN, Sources.seenMs(rows, row));
-        if (Sources.haveParted(rows, row)) {
-            out.put(PARTED);
-        }
-        out.put(SHARD).putNumber(shard);
-        out.put(EPOCH).putNumber(epoch);
-    }
-
-    private static void writeMotion(JsonBytes out, TrackRows rows, int row) {
-        out.put(TIME).putNumber(rows.time(row));
-        out.put(LAT).putFixed(rows.latE7(row), DEGREE_DECIMALS);
-        out.put(LON).putFixed(rows.lonE7(row), DEGREE_DECIMALS);
-        writeTenths(out, ALTITUDE, rows.altM(row));
-        double east = rows.eastMps(row);
-        double north = rows.northMps(row);
-        double speed = Math.sqrt(east * east + north * north);
-        if (Double.isFinite(speed)) {
-            out.put(SPEED).putFixed(Math.round(speed * 100), 2);
-            long course = Math.round(Degrees.course(east, north) * 10);
-            out.put(COURSE).putFixed(Math.floorMod(course, TENTHS_IN_A_CIRCLE), 1);
-        }
-        writeTenths(out, ERROR, rows.errM(row));
     }
 
     private static void writeCondition(JsonBytes out, char condition) {
@@ -158,12 +194,6 @@ public final class UpdateJson {
         }
         if (Condition.emergency(condition) != Emergency.NONE) {
             out.put(EMERGENCY).putString(Condition.emergency(condition).label());
-        }
-    }
-
-    private static void writeTenths(JsonBytes out, Words key, float value) {
-        if (Float.isFinite(value)) {
-            out.put(key).putFixed(Math.round(value * 10), 1);
         }
     }
 
@@ -188,6 +218,10 @@ public final class UpdateJson {
         private final Lineage lineage;
         private final int[] first;
         private final int[] next;
+        private final JsonBytes scratch = new JsonBytes();
+        // Rows mostly come in runs of one sensor.
+        private @Nullable String lastSensor;
+        private byte[] opening = {};
 
         EntriesByRow(Lineage lineage, int rows) {
             this.lineage = lineage;
@@ -205,7 +239,11 @@ public final class UpdateJson {
             out.put(APPLIED);
             for (int head = first[row]; head != END; head = next[head]) {
                 String sensor = lineage.sensor(head);
-                out.putString(sensor).put(':').put('[').putNumber(lineage.seq(head));
+                if (!sensor.equals(lastSensor)) {
+                    lastSensor = sensor;
+                    opening = scratch.putString(sensor).put(':').put('[').take();
+                }
+                out.put(opening).putNumber(lineage.seq(head));
                 int kept = head;
                 for (int entry = next[head]; entry != END; entry = next[entry]) {
                     if (lineage.sensor(entry).equals(sensor)) {

@@ -15,7 +15,9 @@ class ObservationReaderTest {
             "{\"sensor\": \"ais\", \"seq\": 12, \"time\": \"2027-01-04T22:15:03.120Z\", \"lat\": 0.30000000000000004,"
                     + " \"lon\": 23.123456789012345, \"kind\": \"vessel\", \"identity\": \"mmsi:237000001\","
                     + " \"alt_m\": null, \"heading_deg\": 7, \"signal_age_ms\": 900, \"nav_status\": \"moored\"} \r",
-            "{\"identity\":\"uas:{x}\",\"lon\":-1,\"lat\":12345678e-7,\"time\":12345678,\"seq\":0,\"sensor\":\"d\"}");
+            "{\"identity\":\"uas:{x}\",\"lon\":-1,\"lat\":12345678e-7,\"time\":12345678,\"seq\":0,\"sensor\":\"d\"}",
+            "{ \"sensor\" : \"\316\261-a-name-that-is-longer-than-two-words\", \"rcs\": -3.25, \"ok\": true, \"no\": false,"
+                    + " \"note\": \"x\", \"seq\": 7, \"time\": 1799100903120.4, \"lat\": 1, \"lon\": -2 }");
     private static final String STRAYS = "0123456789.-+eE\"\\,:{}[] \tnul/\0\177\200\377";
 
     private final Random random = new Random(25);
@@ -25,6 +27,7 @@ class ObservationReaderTest {
     void usualLinesArePlain() {
         assertThat(agreesIfPlain(LINES.get(0))).isTrue();
         assertThat(agreesIfPlain(LINES.get(1))).isTrue();
+        assertThat(agreesIfPlain(LINES.get(3))).isTrue();
     }
 
     @Test
@@ -54,15 +57,27 @@ class ObservationReaderTest {
 
     private boolean agreesIfPlain(String line) {
         byte[] bytes = ("1\"" + line + "9\"}".repeat(random.nextInt(12))).getBytes(ISO_8859_1);
-        var quick = new Observations();
-        if (!reader.readPlain(bytes, 2, 2 + line.length(), quick)) {
-            assertThat(quick.size()).isZero();
+        if (!reader.scanPlain(bytes, 2, 2 + line.length())) {
             return false;
         }
+        var quick = new Observations();
+        String refusal = addScanned(quick);
+        reader.scanAny(bytes, 2, 2 + line.length());
         var full = new Observations();
-        reader.readAny(bytes, 2, 2 + line.length(), full);
+        assertThat(addScanned(full)).as(line).isEqualTo(refusal);
         assertThat(encoded(quick)).as(line).isEqualTo(encoded(full));
-        return true;
+        assertThat(quick.size()).isEqualTo(refusal.isEmpty() ? 1 : 0);
+        return refusal.isEmpty();
+    }
+
+    /** Returns the refusal, if any. */
+    private String addScanned(Observations batch) {
+        try {
+            reader.addScanned(batch);
+            return "";
+        } catch (FormatException e) {
+            return String.valueOf(e.getMessage());
+        }
     }
 
     private static byte[] encoded(Observations batch) {

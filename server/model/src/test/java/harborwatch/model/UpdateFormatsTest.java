@@ -44,7 +44,8 @@ class UpdateFormatsTest {
             long value = i < 57 ? Math.powExact(10L, i / 3) + i % 3 - 1 : random.nextLong() >> random.nextInt(1, 64);
             int decimals = 1 + i % 7;
             int mmsi = (int) Math.abs(value % 1_000_000_000);
-            out.putNumber(value).put(' ').putFixed(value, decimals).putId(value).putNineDigits(mmsi);
+            out.putNumber(value).put(' ').putFixed(value, decimals).putId(value);
+            out.extendTo(JsonBytes.putNineDigits(out.room(9), out.size(), mmsi));
             assertThat(new String(out.take(), UTF_8))
                     .isEqualTo(
                             "%d %s\"%x\"%09d",

@@ -5,12 +5,14 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Cells;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Kind;
+import harborwatch.model.Lineage;
 import harborwatch.model.Names;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationJson;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.ObservationRules;
 import harborwatch.model.Observations;
+import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateJson;
@@ -31,7 +33,7 @@ public final class Codecs {
 
     public static void main(String[] args) {
         var batch = new Observations();
-        new Simulation(Scenarios.named("tessaly").withSeed(System.nanoTime() % 1000), 1_800_000_000_000L)
+        new Simulation(Scenarios.named("tessaly").withSeed(1), 1_800_000_000_000L)
                 .advanceTo(1_800_000_003_000L, packet -> batch.addAll(packet.rows()), truth -> {});
         var sample = new Observations();
         for (int row = batch.size() - ROWS; row < batch.size(); row++) {
@@ -47,12 +49,17 @@ public final class Codecs {
         time("binary", binary.length, () -> readBinary(binary));
         TrackRows updates = updatesLike(sample);
         var lines = new JsonBytes();
-        time("writing updates in JSON", writeJson(updates, lines), () -> Math.min(ROWS, writeJson(updates, lines)));
+        var lineage = new Lineage();
+        for (int row = 0; row < ROWS; row++) {
+            lineage.add(row, sample.sensor[row], sample.seq[row]);
+        }
+        IntSupplier write = () -> writeJson(updates, lineage, lines);
+        time("writing updates in JSON", write.getAsInt(), () -> Math.min(ROWS, write.getAsInt()));
         time("finding cells", 0, () -> findCells(sample));
     }
 
     private static int readJson(byte[] json) {
-        var batch = new Observations();
+        var batch = new Observations(ROWS);
         new ObservationLines(batch, new ObservationLines.Listener() {
                     @Override
                     public void onObservation(long line) {}
@@ -85,13 +92,15 @@ public final class Codecs {
                     row, batch.time[row], batch.latE7[row], batch.lonE7[row], batch.errM[row], batch.altM[row]);
             rows.setVelocity(row, random.nextFloat(-9, 9), random.nextFloat(-9, 9));
             rows.setIdentity(row, batch.identity[row], batch.identityText[row]);
+            Sources.set(
+                    rows, row, random.nextBoolean() ? batch.time[row] - 900 : Sources.NEVER, batch.time[row], false);
         }
         return rows;
     }
 
     /** Returns the bytes. */
-    private static int writeJson(TrackRows updates, JsonBytes out) {
-        UpdateJson.writeLines(out, updates, null, 0, 1, Names.NONE);
+    private static int writeJson(TrackRows updates, Lineage lineage, JsonBytes out) {
+        UpdateJson.writeLines(out, updates, lineage, 0, 1, Names.NONE);
         return out.take().length;
     }
 
@@ -109,6 +118,7 @@ public final class Codecs {
             nanos[round] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
         }
         double meanNs = Arrays.stream(nanos, ROUNDS / 2, ROUNDS).average().orElseThrow() / ROWS;
-        System.out.printf("%s: %d bytes and %.0f ns an observation%n", form, bytes / ROWS, meanNs);
+        long bestNs = Arrays.stream(nanos).min().orElseThrow() / ROWS;
+        System.out.printf("%s: %d bytes and %.0f ns an observation, at best %d%n", form, bytes / ROWS, meanNs, bestNs);
     }
 }
