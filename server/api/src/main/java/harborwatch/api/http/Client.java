@@ -1,6 +1,7 @@
 package harborwatch.api.http;
 
 import harborwatch.services.ApiException;
+import harborwatch.services.access.Tokens;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
@@ -24,6 +25,8 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -51,11 +54,17 @@ public final class Client extends ChannelDuplexHandler {
     private final LongArrayFIFOQueue unanswered = new LongArrayFIFOQueue();
 
     private String token = ClientMemory.NO_TOKEN;
+    private byte[] lastSecret = {};
+    private String lastHash = Tokens.hash("");
     private boolean isReading;
     private boolean hasBodyBegun;
     private @Nullable Consumer<ByteBuf> bodyReader;
     private int headsWithoutToken;
     private int unfinishedWrites;
+    /** Most writes go straight into the socket, and hold nothing. So the newest is counted only if it outlasts its flush. */
+    private @Nullable ChannelPromise uncountedWrite;
+
+    private long uncountedBytes;
     private volatile boolean isIdle = true;
 
     Client(HttpConnection http, ClientMemory memory) {
@@ -129,6 +138,17 @@ public final class Client extends ChannelDuplexHandler {
         return token;
     }
 
+    /** {@link Tokens#hash}, which is worked out once for the requests that show the same token. */
+    String hashOf(String secret) {
+        byte[] bytes = secret.getBytes(StandardCharsets.UTF_8);
+        // In constant time, since a proxy may bring several people's requests.
+        if (!MessageDigest.isEqual(bytes, lastSecret)) {
+            lastSecret = bytes;
+            lastHash = Tokens.hash(secret);
+        }
+        return lastHash;
+    }
+
     void onAuthorised(String tokenHash, boolean isRead) {
         isReading = isRead;
         if (!token.equals(tokenHash)) {
@@ -162,7 +182,8 @@ public final class Client extends ChannelDuplexHandler {
         }
         if (message instanceof HttpRequest head) {
             long bytes = MESSAGE_BYTES + head.uri().length();
-            for (Map.Entry<String, String> header : head.headers()) {
+            for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+                Map.Entry<CharSequence, CharSequence> header = headers.next();
                 bytes += HEADER_BYTES
                         + header.getKey().length()
                         + header.getValue().length();
@@ -222,11 +243,31 @@ public final class Client extends ChannelDuplexHandler {
             isReading = false;
             isIdle = unanswered.isEmpty();
         }
+        countLastWrite();
+        ChannelPromise written = promise.unvoid();
+        uncountedWrite = written;
+        uncountedBytes = bytes;
+        var _ = context.write(message, written);
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        context.flush();
+        countLastWrite();
+    }
+
+    private void countLastWrite() {
+        ChannelPromise write = uncountedWrite;
+        long bytes = uncountedBytes;
+        uncountedWrite = null;
+        if (write == null || write.isDone()) {
+            return;
+        }
         if (unfinishedWrites++ == 0) {
             claim.onProgress(true);
         }
         claim.add(bytes);
-        var _ = context.write(message, promise.unvoid()).addListener(_ -> {
+        var _ = write.addListener(_ -> {
             claim.onProgress(--unfinishedWrites > 0);
             claim.add(-bytes);
         });

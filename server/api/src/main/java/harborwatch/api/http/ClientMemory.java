@@ -164,8 +164,10 @@ final class ClientMemory {
 
         void releaseAllThings() {
             synchronized (lock) {
-                things.keySet().forEach(this::letGo);
-                things.clear();
+                if (!things.isEmpty()) {
+                    things.keySet().forEach(this::letGo);
+                    things.clear();
+                }
             }
         }
 

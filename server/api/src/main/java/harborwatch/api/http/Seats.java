@@ -29,6 +29,10 @@ final class Seats {
 
     /** Keeps or finds a seat under the client's present token. That may cut another client off. */
     synchronized boolean take(Client client) {
+        if (client.token().equals(tokenOf.get(client))) {
+            Objects.requireNonNull(byToken.get(client.token())).addLast(client);
+            return true;
+        }
         leave(client);
         if (tokenOf.size() >= limit && !vacateFor(client.token())) {
             return false;

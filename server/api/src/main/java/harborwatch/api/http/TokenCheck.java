@@ -31,7 +31,9 @@ final class TokenCheck {
         if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new ApiException(401, "send a token, in the header Authorization: Bearer TOKEN");
         }
-        request.put(HASH, Tokens.hash(header.substring(SCHEME.length()).strip()));
+        request.put(
+                HASH,
+                Client.of(request).hashOf(header.substring(SCHEME.length()).strip()));
         awaitTokens(request, access, 0);
     }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,33 @@ public final class Tokens {
     private static final int TOKEN_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** The grants that have been found to work under these very tables. Each request and each frame asks for its own. */
+    private record Working(
+            Map<String, String> issued,
+            Map<String, String> revokedFounders,
+            Map<String, String> founders,
+            Map<String, Grant> byHash) {
+        Working(Registry registry) {
+            this(
+                    registry.table(TOKENS),
+                    registry.table(REVOKED_FOUNDING_TOKENS),
+                    registry.table(FOUNDING_TOKEN),
+                    new ConcurrentHashMap<>());
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A table stays the same object until it changes.
+        boolean isAsIn(Registry registry) {
+            return issued == registry.table(TOKENS)
+                    && revokedFounders == registry.table(REVOKED_FOUNDING_TOKENS)
+                    && founders == registry.table(FOUNDING_TOKEN);
+        }
+    }
+
     private final Registry registry;
     private final FoundingToken founding;
     private final Freshness freshness;
     private final InstantSource clock;
+    private volatile Working working;
 
     /** {@code clock} is the cluster's. */
     public Tokens(FoundingToken founding, Freshness freshness, InstantSource clock) {
@@ -54,6 +78,7 @@ public final class Tokens {
         this.freshness = freshness;
         this.clock = clock;
         registry = founding.registry();
+        working = new Working(registry);
     }
 
     /** For a server that is alone, and so goes by its own clock. */
@@ -106,10 +131,9 @@ public final class Tokens {
         return grant.expiresAt() != Grant.NEVER && clock.millis() >= grant.expiresAt();
     }
 
-    /** Whether it was issued and not revoked. Cheaper than {@link #withHash}. */
+    /** Whether it was issued and not revoked. */
     public boolean isValid(String hash) {
-        String stored = registry.table(TOKENS).get(hash);
-        return stored == null ? hash.equals(founding.hash()) && !isRevoked(hash) : !isRevoked(hash);
+        return withHash(hash) != null;
     }
 
     /** True is final, however old this node's list is. */
@@ -121,8 +145,12 @@ public final class Tokens {
 
     /** Null if no such token was issued, or it was revoked. */
     public @Nullable Grant withHash(String hash) {
-        Grant grant = issued(hash);
-        return grant == null || isRevoked(hash) ? null : grant;
+        Working known = working;
+        if (!known.isAsIn(registry)) {
+            known = new Working(registry);
+            working = known;
+        }
+        return known.byHash.computeIfAbsent(hash, _ -> isRevoked(hash) ? null : issued(hash));
     }
 
     /** Also if it has been revoked. */
