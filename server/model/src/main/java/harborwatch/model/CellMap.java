@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import harborwatch.model.CellSet.Range;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -73,6 +75,17 @@ public final class CellMap {
                 .filter(piece -> owners[piece] != HASHED)
                 .mapToObj(piece -> new Run(new Range(starts[piece], endOf(piece)), owners[piece]))
                 .toList();
+    }
+
+    /** The ranges in which another map may name another owner. */
+    public Stream<Range> changesFrom(CellMap other) {
+        if (baseLevel != other.baseLevel || foundingShards != other.foundingShards) {
+            return Stream.of(new Range(0, CellSet.END));
+        }
+        return LongStream.concat(Arrays.stream(starts), Arrays.stream(other.starts))
+                .distinct()
+                .filter(first -> owners[pieceAt(first)] != other.owners[other.pieceAt(first)])
+                .mapToObj(first -> new Range(first, Math.min(endOf(pieceAt(first)), other.endOf(other.pieceAt(first)))));
     }
 
     public boolean isAssigned(Range range) {

@@ -1,5 +1,7 @@
 package harborwatch.tracking;
 
+import java.util.List;
+import harborwatch.model.Bbox;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,4 +59,9 @@ public interface Territory {
 
     /** Changes whenever an answer of {@link #ownerAt} does, so that answers can be cached. */
     long revision();
+
+    /** Boxes around the places whose owners may have changed since the last call. */
+    default List<Bbox> takeMoved() {
+        return List.of(Bbox.WORLD);
+    }
 }

@@ -1,5 +1,7 @@
 package harborwatch.stream.shard;
 
+import java.util.Arrays;
+import harborwatch.model.Bbox;
 import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
@@ -16,19 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's view of who owns what: its own map decides what is its own, and the cluster's hint names the rest. */
 public final class ShardTerritory implements Territory {
+    /** Looking at more cells would cost more than looking at the whole Earth again. */
+    private static final int MOST_MOVED_CELLS = 200;
+
     private final int shard;
     private final IntPredicate reachable;
     private final Supplier<Edition> rules;
     private CellMap ownership;
     private CellMap hint;
     private long revision;
+    // As they were at the last call of takeMoved.
+    private CellMap takenOwnership;
+    private CellMap takenHint;
 
     public ShardTerritory(int shard, CellMap ownership, IntPredicate reachable, Supplier<Edition> rules) {
         this.rules = rules;
         this.shard = shard;
         this.ownership = ownership;
         this.reachable = reachable;
-        hint = ownership;
+        takenOwnership = takenHint = hint = ownership;
     }
 
     /** The cells that are a shard's by its own map, with the other shard that the hint names for each. */
@@ -100,5 +108,19 @@ public final class ShardTerritory implements Territory {
     @Override
     public long revision() {
         return revision;
+    }
+
+    @Override
+    public List<Bbox> takeMoved() {
+        List<Long> cells = Stream.concat(ownership.changesFrom(takenOwnership), hint.changesFrom(takenHint))
+                .flatMap(range -> Arrays.stream(range.cells()).boxed())
+                .distinct()
+                .limit(MOST_MOVED_CELLS)
+                .toList();
+        takenOwnership = ownership;
+        takenHint = hint;
+        return cells.size() == MOST_MOVED_CELLS
+                ? List.of(Bbox.WORLD)
+                : cells.stream().map(Cells::boundsOf).toList();
     }
 }

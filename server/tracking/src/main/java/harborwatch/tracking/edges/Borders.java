@@ -1,5 +1,9 @@
 package harborwatch.tracking.edges;
 
+import java.util.function.LongPredicate;
+import java.util.List;
+import harborwatch.model.Bbox;
+import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.filtering.Sweep;
@@ -43,7 +47,7 @@ public final class Borders {
     private static final int MOST_CACHED_TILES = 500_000;
 
     private final Territory territory;
-    private final Trails trails;
+    private final Tracks tracks;
     private final AwakeClock clock;
     private final Long2ObjectOpenHashMap<int[]> neighboursByTile = new Long2ObjectOpenHashMap<>();
     private final Long2IntOpenHashMap clearanceByTile = new Long2IntOpenHashMap();
@@ -55,17 +59,18 @@ public final class Borders {
     private final IntSet found = new IntArraySet();
     private long revision;
     private long revisedMs = Long.MIN_VALUE;
+    long revisedAwakeMs = Long.MIN_VALUE;
 
-    Borders(Territory territory, Trails trails, AwakeClock clock) {
+    Borders(Territory territory, Tracks tracks) {
         this.territory = territory;
-        this.trails = trails;
-        this.clock = clock;
+        this.tracks = tracks;
+        clock = tracks.clock;
         clearanceByTile.defaultReturnValue(-1);
     }
 
     /** The neighbours in whose cells a report of the track could fall. */
     int[] neighboursOf(Track track) {
-        forgetIfRevised();
+        followMoves();
         long nowMs = clock.nowMs();
         double spareM = track.isFlying() ? 0 : clearanceM(track) - reachM(track, nowMs);
         track.custody.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
@@ -83,7 +88,7 @@ public final class Borders {
             found.clear();
             addNeighbours(sweep.present(track, nowMs).widen(PLOT_SCATTER_M, track.isLive() ? FORESIGHT_MS : 0));
             if (track.wasEverLive && track.speedSquared() > 1) {
-                addNeighbours(sweep.past(track, trails.chord(track, nowMs, chord), nowMs));
+                addNeighbours(sweep.past(track, tracks.trails.chord(track, nowMs, chord), nowMs));
             }
             track.custody.neighbours = found.isEmpty() ? Custody.NOBODY : found.toIntArray();
             track.custody.surveyedMs = nowMs;
@@ -94,7 +99,7 @@ public final class Borders {
     }
 
     int[] neighboursWithin(Track track, double distanceM) {
-        forgetIfRevised();
+        followMoves();
         found.clear();
         addNeighbours(sweep.present(track, clock.nowMs()).widen(distanceM, 0));
         return found.toIntArray();
@@ -102,7 +107,7 @@ public final class Borders {
 
     /** Those within a distance of where a track was last seen. */
     int[] neighboursAround(Track track, double distanceM) {
-        forgetIfRevised();
+        followMoves();
         found.clear();
         box.around(track.latE7, track.lonE7, distanceM, distanceM);
         addNeighbours(1, found);
@@ -167,13 +172,48 @@ public final class Borders {
         return Earth.isPolar(latE7) || (addNeighbours(1, new IntArraySet()) && addNeighbours(0, new IntArraySet()));
     }
 
-    private void forgetIfRevised() {
-        if (revision != territory.revision() || neighboursByTile.size() + clearanceByTile.size() > MOST_CACHED_TILES) {
-            revision = territory.revision();
-            revisedMs = clock.nowMs();
+    /** Forgets what is known of the places whose owners have changed, and wakes the tracks there. */
+    void followMoves() {
+        if (neighboursByTile.size() + clearanceByTile.size() > MOST_CACHED_TILES) {
             neighboursByTile.clear();
             clearanceByTile.clear();
         }
+        if (revision != territory.revision()) {
+            revision = territory.revision();
+            revisedMs = clock.nowMs();
+            revisedAwakeMs = clock.awakeMs();
+            forget(territory.takeMoved());
+        }
+    }
+
+    private void forget(List<Bbox> moved) {
+        for (int level = 0; level < Sweep.LEVELS; level++) {
+            LongPredicate isStale = tilesNear(moved, Sweep.tiling(level), 0);
+            int its = level;
+            neighboursByTile.keySet().removeIf((long key) -> key % Sweep.LEVELS == its && isStale.test(key / Sweep.LEVELS));
+        }
+        clearanceByTile.keySet().removeIf(tilesNear(moved, CLEARANCES, MOST_CLEARANCE_M));
+        LongPredicate isNear = tilesNear(moved, CLEARANCES, Sweep.LARGEST_REACH_M);
+        tracks.forEachRead(track -> {
+            if (isNear.test(CLEARANCES.tileAt(track.latE7, track.lonE7))) {
+                tracks.timers.wake(track);
+            }
+        });
+    }
+
+    private static LongPredicate tilesNear(List<Bbox> boxes, Tiling tiling, double distanceM) {
+        double degrees = (distanceM + 2 * tiling.sideM()) * Earth.MOST_LAT_E7_PER_M * 1e-7;
+        Bbox[] wider = boxes.stream().map(box -> box.widened(degrees)).toArray(Bbox[]::new);
+        return tile -> {
+            int latE7 = tiling.latE7(tile, 0.5);
+            int lonE7 = tiling.lonE7(tile, 0.5);
+            for (Bbox box : wider) {
+                if (box.contains(latE7, lonE7)) {
+                    return true;
+                }
+            }
+            return false;
+        };
     }
 
     private void addNeighbours(Sweep region) {
