@@ -52,17 +52,17 @@ public final class Corrections {
     private final Counterparts counterparts;
     private final Muster muster;
 
-    public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births, AwakeClock clock) {
+    public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births) {
         this.tracks = tracks;
         this.queue = queue;
         this.changes = changes;
         this.edges = edges;
         this.births = births;
-        this.clock = clock;
+        clock = tracks.clock;
         pair = new Pair(tracks);
         counterparts = new Counterparts(tracks);
         muster = new Muster(tracks, changes, edges);
-        relics = new Relics(tracks, changes, clock);
+        relics = new Relics(tracks, changes);
     }
 
     /** Call it at each review of one of our tracks. */

@@ -23,10 +23,10 @@ final class Relics {
     private final Changes changes;
     private final AwakeClock clock;
 
-    Relics(Tracks tracks, Changes changes, AwakeClock clock) {
+    Relics(Tracks tracks, Changes changes) {
         this.tracks = tracks;
         this.changes = changes;
-        this.clock = clock;
+        clock = tracks.clock;
     }
 
     void carryOn(Track merged, Track survivor, Removal removal, long mergedMs) {

@@ -202,7 +202,7 @@ public final class Borders {
     }
 
     private static LongPredicate tilesNear(List<Bbox> boxes, Tiling tiling, double distanceM) {
-        double degrees = (distanceM + 2 * tiling.sideM()) * Earth.MOST_LAT_E7_PER_M * 1e-7;
+        double degrees = (distanceM + 2 * tiling.sideM()) / Earth.metresPerLatE7(0) * 1e-7;
         Bbox[] wider = boxes.stream().map(box -> box.widened(degrees)).toArray(Bbox[]::new);
         return tile -> {
             int latE7 = tiling.latE7(tile, 0.5);

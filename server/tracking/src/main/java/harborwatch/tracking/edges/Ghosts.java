@@ -56,7 +56,6 @@ public final class Ghosts {
 
     private final Territory territory;
     private final Tracks tracks;
-    private final Sensors sensors;
     private final Changes changes;
     private final Borders borders;
     private final AwakeClock clock;
@@ -81,14 +80,13 @@ public final class Ghosts {
         long radarsToldAwakeMs;
     }
 
-    Ghosts(Territory territory, Tracks tracks, Sensors sensors, Changes changes, Borders borders, AwakeClock clock) {
+    Ghosts(Territory territory, Tracks tracks, Changes changes, Borders borders) {
         this.territory = territory;
         this.tracks = tracks;
-        this.sensors = sensors;
         this.changes = changes;
         changes.onClosing(track -> send(track, Custody.NOBODY, 0));
         this.borders = borders;
-        this.clock = clock;
+        clock = tracks.clock;
         codec = new RowCodec(tracks);
         counterparts = new Counterparts(tracks);
         inquiries = new Inquiries(tracks);
@@ -177,7 +175,7 @@ public final class Ghosts {
                 learnFrom(ghost, wasLive, ghost.transponder.heardMs > heardMs);
             }
         }
-        sensors.adoptRadars(in.getLastBlob());
+        tracks.sensors.adoptRadars(in.getLastBlob());
         rollCalls.accept(
                 neighbour,
                 new ByteReader(in.getLastBlob()),
@@ -206,7 +204,7 @@ public final class Ghosts {
             if (message.rows.size() + message.withdrawn.size() + message.redirections.size() + message.asked.size() > 0
                     || message.rollCalls.size() > 0
                     // A neighbour can get a misaligned radar's plots of ships that are far from its edge.
-                    || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && sensors.isAnyTurned())) {
+                    || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && tracks.sensors.isAnyTurned())) {
                 taken.put(neighbour, seal(message));
             }
         });
@@ -369,7 +367,7 @@ public final class Ghosts {
         byte[] radars = {};
         if (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS) {
             message.radarsToldAwakeMs = clock.awakeMs();
-            radars = sensors.writeRadars();
+            radars = tracks.sensors.writeRadars();
         }
         out.putBlob(radars).putLastBlob(message.rollCalls.toBytes());
         message.rollCalls.clear();

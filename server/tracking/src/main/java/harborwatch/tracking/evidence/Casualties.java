@@ -122,7 +122,7 @@ public final class Casualties {
     public static boolean mayHaveSent(Track holder, Report fix) {
         return !holder.isInDistress()
                 || fix.signals()
-                || Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7)
+                || Gaps.metres(holder, fix.position.latE7, fix.position.lonE7)
                         < reachM(holder, fix.speedMps, fix.timeMs) + fix.reachM();
     }
 

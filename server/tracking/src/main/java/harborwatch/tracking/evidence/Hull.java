@@ -113,13 +113,9 @@ public final class Hull {
     }
 
     /** A quick test of whether a track may be on a ship's hull, going by the echo of a peer that is on it. */
-    public static boolean mayReach(Track ship, Track peer, Track track, Offset scratch) {
-        double seconds = (track.timeMs - peer.timeMs) * 1e-3;
-        scratch.between(peer.latE7, peer.lonE7, track.latE7, track.lonE7);
-        double reachM = reachM(ship) + ERRORS * LARGEST_ERROR_M;
-        return square(scratch.east - peer.echoEastM - seconds * peer.eastMps)
-                        + square(scratch.north - peer.echoNorthM - seconds * peer.northMps)
-                < square(reachM);
+    public static boolean mayReach(Track ship, Track peer, Track track) {
+        Offset way = Gaps.wayAt(track.timeMs, peer, track);
+        return square(way.east - peer.echoEastM) + square(way.north - peer.echoNorthM) < square(reachM(ship) + ERRORS * LARGEST_ERROR_M);
     }
 
     /** True if the direction of the keel is known. */

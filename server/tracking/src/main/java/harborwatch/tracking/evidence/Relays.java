@@ -95,7 +95,7 @@ public final class Relays {
         double runM = (Math.max(holder.transponder.route.fastestMps(), fix.speedMps) + GAINED_MPS) * USUAL_DELAY_S;
         return (holder.transponder.receivers & ~fix.sensor.bit()) != 0
                 && Identities.isBeingHeard(holder, fix.timeMs)
-                && Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7) < runM;
+                && Gaps.metres(holder, fix.position.latE7, fix.position.lonE7) < runM;
     }
 
     /** The fixes of a ship at rest are all alike, and a rough one in between does not show that it has left. */

@@ -40,12 +40,10 @@ public final class Company {
     private static final long ALONE_MS = 30_000;
 
     private final Tracks tracks;
-    private final Sensors sensors;
     private final Changes changes;
 
-    Company(Tracks tracks, Sensors sensors, Changes changes) {
+    Company(Tracks tracks, Changes changes) {
         this.tracks = tracks;
-        this.sensors = sensors;
         this.changes = changes;
     }
 
@@ -147,7 +145,7 @@ public final class Company {
         if (casualty.hasCompany && (other.id == casualty.companion().id || other.isOnScreen())) {
             return true;
         }
-        Detections.Overlap overlap = tracks.detections.overlap(casualty, other, sensors, WINDOW_MS, WINDOW_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(casualty, other, WINDOW_MS, WINDOW_SCANS);
         return (overlap.resolved() >= SCANS_TOGETHER && (other.wasEverLive || 2 * overlap.both() > overlap.either()))
                 || (wereShownBeforeATakeover(casualty, other) && (other.isPublishedLive() || overlap.resolved() > 0));
     }

@@ -366,7 +366,7 @@ final class Distinctness {
     }
 
     private Overlap scansOf(Track one, Track other, int leastScans) {
-        return tracks.detections.overlap(one, other, tracks.sensors, Detections.WINDOW_MS, leastScans);
+        return tracks.detections.overlap(one, other, Detections.WINDOW_MS, leastScans);
     }
 
     private static boolean isSeldom(Overlap scans, double share, int leastScans) {

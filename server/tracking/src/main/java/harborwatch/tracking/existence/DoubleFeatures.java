@@ -21,9 +21,9 @@ final class DoubleFeatures {
     private final Gaussian earlier = new Gaussian();
     private final double[] values = new double[Feature.values().length];
 
-    DoubleFeatures(Tracks tracks, AwakeClock clock) {
+    DoubleFeatures(Tracks tracks) {
         this.tracks = tracks;
-        this.clock = clock;
+        clock = tracks.clock;
     }
 
     /** Valid until the next call. */

@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Status;
@@ -63,17 +64,15 @@ final class Duplicates {
     private final Twins twins;
     private final Pair pair;
     private final Pasts pasts;
-    private final Position centre = new Position();
-    private final Offset offset = new Offset();
 
-    Duplicates(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+    Duplicates(Tracks tracks, Changes changes, Edges edges) {
         this.tracks = tracks;
         this.changes = changes;
         this.edges = edges;
-        this.clock = clock;
-        sightings = new Sightings(tracks, sensors);
-        successions = new Successions(tracks, sensors);
-        parts = new Parts(tracks, sensors, changes, edges, clock);
+        clock = tracks.clock;
+        sightings = new Sightings(tracks);
+        successions = new Successions(tracks);
+        parts = new Parts(tracks, changes, edges);
         twins = new Twins(tracks, changes);
         pair = new Pair(tracks);
         pasts = new Pasts(tracks);
@@ -365,12 +364,11 @@ final class Duplicates {
     }
 
     private boolean isFirstPlotOf(Track track, Track flight) {
-        flight.positionAt(track.timeMs, centre);
+        
         return track.isShownUnproven()
                 && track.timeMs < flight.timeMs
                 && track.isSameAlarmAs(flight)
-                && offset.between(centre.latE7, centre.lonE7, track.latE7, track.lonE7)
-                                .length()
+                && Gaps.metresAt(track.timeMs, flight, track)
                         < offCourseM(flight, track.timeMs) + ERRORS_OF_REACH * track.lastErrorM;
     }
 
@@ -422,16 +420,14 @@ final class Duplicates {
     /** Keeps those of some tracks whose uncertainty now reaches a circle around one. */
     private List<Track> within(Track track, List<Track> near, double radiusM) {
         var inReach = new ArrayList<Track>();
-        track.positionAt(clock.nowMs(), centre);
+        
         for (Track other : near) {
             if (other != track) {
                 double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
-                offset.between(centre.latE7, centre.lonE7, other.latE7, other.lonE7);
-                double gapSquared =
-                        square(offset.east + other.eastMps * seconds) + square(offset.north + other.northMps * seconds);
+                
                 double vagueM =
                         Pair.MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
-                if (gapSquared < square(radiusM) + square(vagueM)) {
+                if (square(Gaps.metresAt(clock.nowMs(), track, other)) < square(radiusM) + square(vagueM)) {
                     inReach.add(other);
                 }
             }

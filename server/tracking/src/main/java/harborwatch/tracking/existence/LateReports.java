@@ -63,10 +63,10 @@ public final class LateReports {
     private final Gaussian belief = new Gaussian();
     private final Position position = new Position();
 
-    public LateReports(Tracks tracks, Changes changes, AwakeClock clock) {
+    public LateReports(Tracks tracks, Changes changes) {
         this.tracks = tracks;
         this.changes = changes;
-        this.clock = clock;
+        clock = tracks.clock;
         gate = new Gate(tracks);
         continuations = new Continuations(tracks);
     }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.estimation.Height;
@@ -39,8 +40,6 @@ final class Neighbourhood {
     double misfit;
 
     private final AwakeClock clock;
-    private final Position centre = new Position();
-    private final Offset offset = new Offset();
     private int members;
 
     Neighbourhood(AwakeClock clock) {
@@ -50,7 +49,7 @@ final class Neighbourhood {
     /** Sets the fields from the tracks around one, and returns the rival if there is one within a distance. */
     @Nullable
     Track survey(Track track, List<Track> near, double withinM) {
-        track.positionAt(clock.nowMs(), centre);
+        
         Track rival = null;
         gapM = withinM;
         secondGapM = Double.MAX_VALUE;
@@ -60,7 +59,8 @@ final class Neighbourhood {
             if (other == track || !mayShareAnObject(track, other)) {
                 continue;
             }
-            double distanceM = distanceTo(other);
+            Offset offset = Gaps.wayAt(clock.nowMs(), track, other);
+ double distanceM = offset.length();
             if (!other.isLive()) {
                 contenders += !other.wasEverLive && other.hits > 2 && distanceM < CONTENDER_M ? 1 : 0;
                 continue;
@@ -87,13 +87,6 @@ final class Neighbourhood {
         return rival;
     }
 
-    private double distanceTo(Track other) {
-        double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
-        offset.between(centre.latE7, centre.lonE7, other.latE7, other.lonE7);
-        offset.east += other.eastMps * seconds;
-        offset.north += other.northMps * seconds;
-        return offset.length();
-    }
 
     private void include(Track track) {
         double share = 1.0 / ++members;
@@ -113,7 +106,6 @@ final class Neighbourhood {
         if (!track.isFlying()) {
             return !other.isFlying() && !other.isFarCoarserThan(track) && !track.differsInNatureFrom(other);
         }
-        double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
-        return partingSquared < track.speedSquared() / 4 && !Height.differ(track.height, other.height);
+        return Gaps.partingMps(track, other) < track.speedMps() / 2 && !Height.differ(track.height, other.height);
     }
 }

@@ -67,14 +67,14 @@ final class Parts {
 
     private final Position place = new Position();
 
-    Parts(Tracks tracks, Sensors sensors, Changes changes, Edges edges, AwakeClock clock) {
+    Parts(Tracks tracks, Changes changes, Edges edges) {
         this.tracks = tracks;
         this.changes = changes;
         this.edges = edges;
-        this.clock = clock;
+        clock = tracks.clock;
         pair = new Pair(tracks);
         room = new Room(tracks);
-        echoes = new Echoes(tracks, sensors, room);
+        echoes = new Echoes(tracks, room);
         aliases = new Aliases(tracks);
         stationKeeping = new StationKeeping(tracks);
     }

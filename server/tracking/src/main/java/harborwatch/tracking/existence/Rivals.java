@@ -1,5 +1,6 @@
 package harborwatch.tracking.existence;
 
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
@@ -24,7 +25,6 @@ final class Rivals {
     private final Long2ObjectMap<List<Track>> shipsByTile = new Long2ObjectOpenHashMap<>();
     private final LongArrayList tiles = new LongArrayList();
     private final Position place = new Position();
-    private final Offset gap = new Offset();
     private final long nowMs;
     private double widestM;
 
@@ -64,8 +64,7 @@ final class Rivals {
     private boolean anyReaches(long tile, Track track) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
-                    && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
-                                    .length()
+                    && Gaps.metres(other, place.latE7, place.lonE7)
                             < Rival.reachM(Course.of(other), nowMs)) {
                 return true;
             }

@@ -19,9 +19,9 @@ final class Surroundings {
     private final IntArrayList slots = new IntArrayList();
     private final int[] ends = new int[TrackIndex.SEARCHES_AT_ONCE + 1];
 
-    Surroundings(Tracks tracks, AwakeClock clock) {
+    Surroundings(Tracks tracks) {
         this.tracks = tracks;
-        this.clock = clock;
+        clock = tracks.clock;
     }
 
     void clear() {

@@ -48,20 +48,18 @@ public final class Suspicion {
     private static final long NEWCOMER_MS = 60_000;
 
     private final Tracks tracks;
-    private final Sensors sensors;
     private final AwakeClock clock;
     private final Gaussian belief = new Gaussian();
     private final Neighbourhood neighbourhood;
     private final DoubleFeatures features;
     private final DoubleOdds doubleOdds;
 
-    Suspicion(Tracks tracks, Sensors sensors, DoubleOdds doubleOdds, AwakeClock clock) {
+    Suspicion(Tracks tracks, DoubleOdds doubleOdds) {
         this.tracks = tracks;
-        this.sensors = sensors;
-        this.clock = clock;
+        clock = tracks.clock;
         neighbourhood = new Neighbourhood(clock);
         this.doubleOdds = doubleOdds;
-        features = new DoubleFeatures(tracks, clock);
+        features = new DoubleFeatures(tracks);
     }
 
     /** Weighs a live track. */
@@ -114,7 +112,7 @@ public final class Suspicion {
 
     /** Once refusals have hidden a sensor's period, any two tracks in a crowd seem to be seen together. */
     private boolean mayBeSpare(Track track) {
-        Sensor sensor = sensors.withKey(track.lastSensorKey);
+        Sensor sensor = tracks.sensors.withKey(track.lastSensorKey);
         return track.evidence < CONTESTED_EVIDENCE
                 && track.birthMs > clock.overloadedSinceMs() - Tuning.OUTAGE_MS
                 && track.spanMs() < NEWCOMER_MS
@@ -151,7 +149,7 @@ public final class Suspicion {
         if (rival == null) {
             return 0;
         }
-        Detections.Overlap overlap = tracks.detections.overlap(track, rival, sensors, WINDOW_MS, Tuning.LEAST_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(track, rival, WINDOW_MS, Tuning.LEAST_SCANS);
         if (track.isFlying()) {
             // Aircraft fly this close only in formation, and scans then see both.
             return overlap.both() <= FORMATION_SHARE * overlap.either() ? 1 : 0;

@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Correction.Target;
@@ -38,9 +39,7 @@ public final class Partings {
     private final Tracks tracks;
     private final Changes changes;
     private final EchoSearch search;
-    private final Position place = new Position();
     private final Measurement gap = new Measurement();
-    private final Offset offset = new Offset();
 
     public Partings(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -189,13 +188,12 @@ public final class Partings {
 
     /** A long ship's plots lie far from its antenna too. */
     private boolean isOffItsHull(Track echo, Track ship) {
-        ship.positionAt(echo.timeMs, place);
-        offset.between(place.latE7, place.lonE7, echo.latE7, echo.lonE7);
+        Offset offset = Gaps.wayAt(echo.timeMs, ship, echo);
         double variance = square(echo.errM) + square(ship.errM);
         gap.at(offset.east, offset.north).spread(variance, 0, variance);
-        double partingMps = Math.hypot(echo.eastMps - ship.eastMps, echo.northMps - ship.northMps);
+        
         boolean mayBeOnIt = Hull.mayBeShip(ship)
-                && (partingMps > PARTING_MPS + echo.errMps
+                && (Gaps.partingMps(echo, ship) > PARTING_MPS + echo.errMps
                         ? Hull.covers(ship, gap, 1, true)
                         : gap.length() < Hull.reachM(ship));
         return gap.distanceSquared() > APART_SQUARED && !mayBeOnIt;

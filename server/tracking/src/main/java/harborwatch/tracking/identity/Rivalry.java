@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
@@ -161,7 +162,7 @@ public final class Rivalry {
     private static boolean continues(Course last, Course first, Report fix) {
         double seconds = Math.abs(fix.timeMs - last.timeMs()) * 1e-3;
         double changeMps = fix.hasVelocity()
-                ? Math.hypot(first.eastMps() - last.eastMps(), first.northMps() - last.northMps())
+                ? Gaps.partingMps(first, last)
                 : 0;
         double missM = fix.hasVelocity()
                 ? Route.missM(last, first)
@@ -336,7 +337,7 @@ public final class Rivalry {
                         ? other.isPublishedLive() && (!track.isPublishedLive() || other.outranks(track))
                         : isStuck;
                 boolean yields = isSeen == other.isSeenAt(nowMs)
-                        ? isJunior && (!isSeen || !tracks.detections.hasSeenBoth(track, other, tracks.sensors))
+                        ? isJunior && (!isSeen || !tracks.detections.hasSeenBoth(track, other))
                         : !isSeen;
                 lower(
                         track,
@@ -423,8 +424,7 @@ public final class Rivalry {
 
     private static double changeMps(Track forerunner, Track successor) {
         Course last = Objects.requireNonNullElse(forerunner.transponder.fix, Course.of(forerunner));
-        Course next = Objects.requireNonNull(successor.transponder.opening);
-        return Math.hypot(next.eastMps() - last.eastMps(), next.northMps() - last.northMps());
+        return Gaps.partingMps(last, Objects.requireNonNull(successor.transponder.opening));
     }
 
     /** Plots that come by a slow link are as late as this. */

@@ -1,5 +1,6 @@
 package harborwatch.tracking.identity;
 
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
@@ -44,7 +45,7 @@ public final class Stations {
         Track nearest = null;
         double leastM = Round.SIGMAS * fix.errorM;
         for (Track holder = tracks.holders.first(fix.identity); holder != null; holder = holder.nextWithIdentity) {
-            double missM = Course.of(holder).distanceTo(holder.timeMs, fix.position.latE7, fix.position.lonE7);
+            double missM = Gaps.metres(holder, fix.position.latE7, fix.position.lonE7);
             if (holder.transponder.isShared
                     && Identities.isStationary(holder)
                     && holder.isOnScreen()

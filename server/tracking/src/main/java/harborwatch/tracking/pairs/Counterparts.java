@@ -1,5 +1,7 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.track.Course;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.state.Tracks;
@@ -23,8 +25,6 @@ public final class Counterparts {
     private final Tracks tracks;
     private final Pair pair;
     private final Position place = new Position();
-    private final Position otherPlace = new Position();
-    private final Offset miss = new Offset();
 
     public Counterparts(Tracks tracks) {
         this.tracks = tracks;
@@ -59,7 +59,8 @@ public final class Counterparts {
         List<Track> near = tracks.vicinity.at(place, known.timeMs, WIDEST_REACH_M);
         Track found = null;
         for (Track other : near) {
-            if (other != known && other.isOnScreen() && liesAtThePlace(other, known)) {
+            double reachM = Math.min(WIDEST_REACH_M, REACH_M + ERRORS * (known.errM + other.errM));
+if (other != known && other.isOnScreen() && Course.of(other).distanceTo(known.timeMs, place.latE7, place.lonE7) < reachM) {
                 if (found != null) {
                     return null;
                 }
@@ -78,10 +79,4 @@ public final class Counterparts {
                 : null;
     }
 
-    private boolean liesAtThePlace(Track other, Track known) {
-        other.positionAt(known.timeMs, otherPlace);
-        return miss.between(place.latE7, place.lonE7, otherPlace.latE7, otherPlace.lonE7)
-                        .length()
-                < Math.min(WIDEST_REACH_M, REACH_M + ERRORS * (known.errM + other.errM));
-    }
 }

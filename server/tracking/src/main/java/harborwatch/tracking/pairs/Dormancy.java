@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -67,11 +68,11 @@ public final class Dormancy {
 
     private static boolean carriesOn(Track track, Track dormant) {
         double reachM = Math.min(Blindness.reachM(dormant, track.timeMs), WIDEST_REACH_M) + ERRORS * track.errM;
-        double partingSquared = square(track.eastMps - dormant.eastMps) + square(track.northMps - dormant.northMps);
+        
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
         return mayCarryOn(track, dormant)
                 && ((missM(track, dormant) < reachM
-                                && partingSquared < square(SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps))
+                                && Gaps.partingMps(track, dormant) < SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps)
                         || (dormant.doubts.wasAloneInOutage && mayHaveTurned(track, dormant)));
     }
 
@@ -104,15 +105,14 @@ public final class Dormancy {
         double speedMps = dormant.speedMps() + Math.max(fasterMps, 0);
         double runM = speedMps * (track.timeMs - dormant.timeMs) * 1e-3;
         return Math.abs(fasterMps) < slackMps
-                && Course.of(dormant).distanceTo(dormant.timeMs, track.latE7, track.lonE7) < runM + WIDEST_REACH_M;
+                && Gaps.metres(dormant, track) < runM + WIDEST_REACH_M;
     }
 
     /** A speed that is within its error would in minutes lead far from an echo that lies still. */
     private static double missM(Track track, Track dormant) {
-        Course course = Course.of(dormant);
-        double offCourseM = course.distanceTo(track);
+        double offCourseM = Course.of(dormant).distanceTo(track);
         return dormant.speedMps() < Tuning.AT_REST_MPS + dormant.errMps
-                ? Math.min(offCourseM, course.distanceTo(dormant.timeMs, track.latE7, track.lonE7))
+                ? Math.min(offCourseM, Gaps.metres(dormant, track))
                 : offCourseM;
     }
 }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -74,7 +75,7 @@ public final class EchoSearch {
     static boolean shareOneEcho(Track track, Track ship, Tracks tracks) {
         double reachM = MARGIN_M + 2 * ERRORS * Math.max(track.sight.errorM, ship.sight.errorM) + hullM(ship);
         return Course.of(ship).distanceTo(track) < reachM
-                && !tracks.detections.hasSeenBoth(track, ship, tracks.sensors);
+                && !tracks.detections.hasSeenBoth(track, ship);
     }
 
     private static double hullM(Track ship) {
@@ -175,7 +176,7 @@ public final class EchoSearch {
         long nowMs = tracks.clock.nowMs();
         for (Track other : tracks.vicinity.of(flight, nowMs, FORMATION_M)) {
             if (mayBeItsEcho(other, flight)
-                    && Math.hypot(other.eastMps - flight.eastMps, other.northMps - flight.northMps)
+                    && Gaps.partingMps(other, flight)
                             < FORMATION_MPS + 2 * other.errMps) {
                 return other;
             }

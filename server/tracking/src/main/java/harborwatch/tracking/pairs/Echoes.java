@@ -43,17 +43,14 @@ public final class Echoes {
     private static final int SCANS_IF_UNSIZED = 12;
 
     private final Tracks tracks;
-    private final Sensors sensors;
     private final AwakeClock clock;
     private final Room room;
     private final Pair pair;
     private final Antennas antennas;
     private final Position place = new Position();
-    private final Offset offset = new Offset();
 
-    public Echoes(Tracks tracks, Sensors sensors, Room room) {
+    public Echoes(Tracks tracks, Room room) {
         this.tracks = tracks;
-        this.sensors = sensors;
         this.room = room;
         clock = tracks.clock;
         pair = new Pair(tracks);
@@ -74,7 +71,7 @@ public final class Echoes {
         if (!isSized && !isUnseen && (room.wasCrowded(whole) || room.wasCrowded(track))) {
             return Match.NONE;
         }
-        if (!Hull.mayReach(whole, peer, track, offset)) {
+        if (!Hull.mayReach(whole, peer, track)) {
             return Match.NONE;
         }
         Match match = match(track, peer, whole, 1);
@@ -90,7 +87,7 @@ public final class Echoes {
                 || !ship.hasIdentity()
                 || track.hits < Tuning.CONVERGED_HITS
                 || Hull.reachM(ship) == 0
-                || !Hull.mayReach(ship, ship, track, offset)
+                || !Hull.mayReach(ship, ship, track)
                 || (track.part == null
                         && Pace.recentPlots(ship, clock.awakeMs())
                                 > STANDS_FOR_SHARE * Pace.recentPlots(track, clock.awakeMs()))
@@ -111,7 +108,7 @@ public final class Echoes {
             return false;
         }
         double echoM = pair.gap.length();
-        Detections.Overlap overlap = tracks.detections.overlap(track, ship, sensors, WINDOW_MS, WINDOW_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(track, ship, WINDOW_MS, WINDOW_SCANS);
         int scansNeeded = Hull.isStatedLong(ship) ? SCANS_TO_HIDE : SCANS_OF_DOUBT;
         if (!isOnItsHull || (!Hull.isKnownLong(track) && !Antennas.mayLeadToEcho(ship, pair.gap))) {
             scansNeeded = SCANS_IF_UNSIZED;
@@ -162,7 +159,7 @@ public final class Echoes {
         if (pair.partingMisfit() > slack * PARTING_MISFIT) {
             return Match.NONE;
         }
-        Detections.Overlap overlap = tracks.detections.overlap(track, peer, sensors, WINDOW_MS, WINDOW_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(track, peer, WINDOW_MS, WINDOW_SCANS);
         boolean isAlong = Hull.liesAlong(whole, pair.gap);
         if (overlap.both() > slack * TOGETHER_SHARE * overlap.either()) {
             if (peer == whole && isAlong && mayBeAnEnd(track, whole)) {
@@ -216,7 +213,7 @@ public final class Echoes {
                     && (other.isOnScreen() || other.hits >= Tuning.CONVERGED_HITS)
                     && Hull.offCentreM(whole, pair.of(whole, other).gap) < offM
                     && !(mayHaveEnds && Hull.liesAlong(whole, pair.of(track, other).gap))) {
-                Detections.Overlap overlap = tracks.detections.overlap(track, other, sensors, WINDOW_MS, WINDOW_SCANS);
+                Detections.Overlap overlap = tracks.detections.overlap(track, other, WINDOW_MS, WINDOW_SCANS);
                 if (2 * overlap.both() > overlap.either()) {
                     return true;
                 }

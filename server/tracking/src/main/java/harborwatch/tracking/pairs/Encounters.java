@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Height;
@@ -72,7 +73,7 @@ public final class Encounters {
     /** A neighbour's track may have passed to the named one's own echo. One that only crosses her way has not. */
     private static boolean hasSettledOn(Track named, Track other) {
         return Course.of(named).distanceTo(other) < Pair.TOUCHING_M
-                && Math.hypot(named.eastMps - other.eastMps, named.northMps - other.northMps) < other.errMps;
+                && Gaps.partingMps(named, other) < other.errMps;
     }
 
     /** True if a plot that fits both is the other's, since that had the only echo while they were apart. */
@@ -286,7 +287,7 @@ public final class Encounters {
 
     private static int scansTogether(Track named, Track other, Tracks tracks) {
         return tracks.detections
-                .overlap(named, other, tracks.sensors, 0, Integer.SIZE)
+                .overlap(named, other, 0, Integer.SIZE)
                 .resolved();
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.estimation.Gaussian;
@@ -123,9 +124,9 @@ public final class Pair {
 
     /** Two settled tracks that are both being fed, on courses that one object cannot be on. */
     public static boolean cross(Track track, Track other) {
-        double partingSquared = square(track.eastMps - other.eastMps) + square(track.northMps - other.northMps);
+        
         double doubtMps = CROSSING_MPS + CROSSING_SIGMAS * (track.errMps + other.errMps);
-        return partingSquared > square(doubtMps)
+        return Gaps.partingMps(track, other) > doubtMps
                 && Math.min(track.hits, other.hits) >= YOUNG_HITS
                 && track.missesInARow + other.missesInARow == 0
                 && track.leap == null
@@ -157,7 +158,7 @@ public final class Pair {
         return fastestMps - faster.errMps > Motion.FASTEST_VESSEL_MPS
                 && !(track.hasIdentity() && track.identity == other.identity)
                 && (Math.min(one.speedMps(), two.speedMps()) < fastestMps / 3
-                        || Math.hypot(one.eastMps() - two.eastMps(), one.northMps() - two.northMps())
+                        || Gaps.partingMps(one, two)
                                 > doubtMps + TURN_MPS2 * seconds);
     }
 }

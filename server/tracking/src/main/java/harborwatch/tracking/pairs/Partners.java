@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Identity;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
@@ -58,7 +59,7 @@ public final class Partners {
     /** True for flights that have just turned away from each other. False positions jump, stand still or creep off. */
     public static boolean turnApart(Track track, Track other) {
         double seconds = (track.timeMs - Math.min(track.transponder.partnerMs, other.transponder.partnerMs)) * 1e-3;
-        double partingMps = Math.hypot(track.eastMps - other.eastMps, track.northMps - other.northMps);
+        double partingMps = Gaps.partingMps(track, other);
         return seconds < TURNING_S
                 && partingMps > CREEPING_MPS + track.errMps + other.errMps
                 && 2 * Math.min(track.speedMps(), other.speedMps()) > Math.max(track.speedMps(), other.speedMps())

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -28,7 +29,6 @@ public final class Room {
 
     private final Tracks tracks;
     private final AwakeClock clock;
-    private final Offset offset = new Offset();
 
     public Room(Tracks tracks) {
         clock = tracks.clock;
@@ -47,7 +47,7 @@ public final class Room {
                     && other.isLive()
                     && other.hits >= Pair.YOUNG_HITS
                     && !other.isLean
-                    && square(other.eastMps - ship.eastMps) + square(other.northMps - ship.northMps)
+                    && square(Gaps.partingMps(ship, other))
                             < SAME_COURSE_SQUARED * ship.speedSquared()) {
                 return room * ROOM_IN_COMPANY;
             }
@@ -95,8 +95,7 @@ public final class Room {
                     && other != ship
                     && other.hits > 1
                     && other.part == null
-                    && offset.between(ship.latE7, ship.lonE7, other.latE7, other.lonE7)
-                                    .length()
+                    && Gaps.metres(ship, other)
                             < radiusM) {
                 near++;
             }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -49,11 +50,8 @@ public final class Sightings {
     private static final double TOUCHING_PROOF_SHARE = 0.65;
 
     private final Tracks tracks;
-    private final Sensors sensors;
     private final Pair pair;
     private final Room room;
-    private final Position centre = new Position();
-    private final Offset offset = new Offset();
 
     public enum Verdict {
         APART,
@@ -64,9 +62,8 @@ public final class Sightings {
         ONE_OBJECT
     }
 
-    public Sightings(Tracks tracks, Sensors sensors) {
+    public Sightings(Tracks tracks) {
         this.tracks = tracks;
-        this.sensors = sensors;
         pair = new Pair(tracks);
         room = new Room(tracks);
     }
@@ -91,7 +88,7 @@ public final class Sightings {
             return Verdict.APART;
         }
         Detections.Overlap overlap =
-                tracks.detections.overlap(track, other, sensors, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
+                tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
         if (!splitBySensor && overlap.either() < SCANS_TO_MERGE && pair.isClose() && haveSharedPlots(track, other)) {
             return Verdict.ONE_OBJECT;
         }
@@ -113,7 +110,7 @@ public final class Sightings {
             return true;
         }
         Detections.Overlap overlap =
-                tracks.detections.overlap(track, other, sensors, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
+                tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
         if (!pair.isClose()) {
             return overlap.both() > overlap.either() / 8
                     || areSeenBySensorsOfTheirOwn(overlap)
@@ -130,7 +127,7 @@ public final class Sightings {
             return false;
         }
         int resolved = tracks.detections
-                .overlap(track, other, sensors, Detections.WINDOW_MS, MEMORY_SCANS)
+                .overlap(track, other, Detections.WINDOW_MS, MEMORY_SCANS)
                 .resolved();
         return resolved >= SCANS_TO_RESOLVE_IN_A_CROWD
                 || (resolved >= SCANS_TO_RESOLVE && room.isClearAround(track, CLEAR_M, 1));
@@ -146,7 +143,7 @@ public final class Sightings {
             return false;
         }
         Detections.Overlap overlap = tracks.detections.overlap(
-                track, other, sensors, (int) silentMs + 2 * Detections.WINDOW_MS, MEMORY_SCANS);
+                track, other, (int) silentMs + 2 * Detections.WINDOW_MS, MEMORY_SCANS);
         return overlap.telling()
                 && overlap.either() >= SCANS_TO_MERGE + 2 * overlap.both()
                 && overlap.both() < SCANS_TO_RESOLVE
@@ -157,7 +154,7 @@ public final class Sightings {
     public boolean haveKeptCompany(Track track, Track other) {
         return 2
                         * tracks.detections
-                                .overlap(track, other, sensors, Detections.WINDOW_MS, MEMORY_SCANS)
+                                .overlap(track, other, Detections.WINDOW_MS, MEMORY_SCANS)
                                 .resolved()
                 >= MEMORY_SCANS;
     }
@@ -208,14 +205,7 @@ public final class Sightings {
     /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
     private boolean hasNeighbourWithin(Track track, Track other, List<Track> around, double radiusM) {
         for (Track third : around) {
-            if (third != track && third != other && third.isLive()) {
-                third.positionAt(track.timeMs, centre);
-                if (offset.between(track.latE7, track.lonE7, centre.latE7, centre.lonE7)
-                                .length()
-                        < radiusM) {
-                    return true;
-                }
-            }
+            if (third != track && third != other && third.isLive() && Gaps.metresAt(track.timeMs, track, third) < radiusM) { return true; }
         }
         return false;
     }

@@ -1,5 +1,6 @@
 package harborwatch.tracking.pairs;
 
+import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
@@ -65,8 +66,8 @@ public final class StationKeeping {
         // A leg begins on each fix that belies the one before. With none, only a recent turn can have gone unnoticed.
         Course leg = ship.transponder.route.legAt(last.timeMs());
         boolean isBorneOut = leg != null && leg.timeMs() < sinceMs;
-        double partingMps = Math.hypot(echo.eastMps - last.eastMps(), echo.northMps - last.northMps());
-        if (isBorneOut && partingMps > UNNOTICED_RAD * last.speedMps()) {
+        
+        if (isBorneOut && Gaps.partingMps(Course.of(echo), last) > UNNOTICED_RAD * last.speedMps()) {
             return false;
         }
         measure(first, echo, before);

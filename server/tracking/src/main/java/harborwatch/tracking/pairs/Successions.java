@@ -20,13 +20,11 @@ public final class Successions {
     private static final double ON_COURSE_M = 80;
 
     private final Tracks tracks;
-    private final Sensors sensors;
     private final Pair pair;
     private final Pasts pasts;
 
-    public Successions(Tracks tracks, Sensors sensors) {
+    public Successions(Tracks tracks) {
         this.tracks = tracks;
-        this.sensors = sensors;
         pair = new Pair(tracks);
         pasts = new Pasts(tracks);
     }
@@ -46,7 +44,7 @@ public final class Successions {
             return false;
         }
         Detections.Overlap overlap =
-                tracks.detections.overlap(silent, fed, sensors, laterMs + Detections.WINDOW_MS, Tuning.LEAST_SCANS);
+                tracks.detections.overlap(silent, fed, laterMs + Detections.WINDOW_MS, Tuning.LEAST_SCANS);
         return overlap.both() < Detections.SCANS_TO_PROVE
                 && (overlap.either() >= Tuning.LEAST_SCANS || fed.transponder.heardMs >= fed.timeMs);
     }

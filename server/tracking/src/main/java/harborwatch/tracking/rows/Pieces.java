@@ -29,7 +29,7 @@ final class Pieces {
         return new Pieces()
                 .with(9, new TrailPace.TrackerState())
                 .with(10, new Standing(tracks.clock))
-                .with(11, tracks.detections.trackerState(tracks.sensors))
+                .with(11, tracks.detections)
                 .with(29, new HullState())
                 .with(30, new Sight.TrackerState())
                 .with(70, new HeightState());
