@@ -1,7 +1,5 @@
 package harborwatch.model;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import harborwatch.model.CellSet.Range;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Which shard owns each point on Earth. Ranges of the S2 curve are assigned to shards. Wherever none is, base cells are
@@ -85,7 +85,8 @@ public final class CellMap {
         return LongStream.concat(Arrays.stream(starts), Arrays.stream(other.starts))
                 .distinct()
                 .filter(first -> owners[pieceAt(first)] != other.owners[other.pieceAt(first)])
-                .mapToObj(first -> new Range(first, Math.min(endOf(pieceAt(first)), other.endOf(other.pieceAt(first)))));
+                .mapToObj(
+                        first -> new Range(first, Math.min(endOf(pieceAt(first)), other.endOf(other.pieceAt(first)))));
     }
 
     public boolean isAssigned(Range range) {

@@ -1,7 +1,7 @@
 package harborwatch.tracking;
 
-import java.util.List;
 import harborwatch.model.Bbox;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

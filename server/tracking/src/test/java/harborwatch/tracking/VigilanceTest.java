@@ -62,6 +62,31 @@ class VigilanceTest {
     }
 
     @Test
+    void aSettledShipBesideAnEdgeRestsUntilANewcomerAppearsAcrossIt() {
+        IntConsumer ship = _ -> desk.report("radar", 50 + random.nextGaussian(), random.nextGaussian());
+        desk.play(0, 60, ship);
+        countGhostMessages();
+        desk.play(60, 80, ship);
+        int atRest = ghostMessages;
+
+        ghostMessages = 0;
+        desk.onlooker = step -> ghostMessages += step.ghosts().containsKey(0) ? 1 : 0;
+        desk.play(80, 86, ship.andThen(_ -> desk.report("radar", -50, 0)));
+
+        assertThat(atRest).isBetween(1, 7);
+        assertThat(ghostMessages).isGreaterThan(3);
+    }
+
+    @Test
+    void aNewNameIsOnlyAskedOfAShardThatItsReportsCannotReach() {
+        countGhostMessages();
+        desk.play(0, 4, second -> desk.fix("ais", "mmsi:240000123", 5_000, 5 * second, 5, 0));
+
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(ghostBytes).isBetween(1, 40 * ghostMessages);
+    }
+
+    @Test
     void aSilentTracksGhostIsSeldomSentAndStillTakesItsShipsReports() {
         IntConsumer fix = _ -> desk.fix("ais", "mmsi:240000123", 3, 0, 0, 0);
         desk.play(0, 3, fix);

@@ -1,13 +1,13 @@
 package harborwatch.stream.shard;
 
-import java.util.Arrays;
-import harborwatch.model.Bbox;
 import harborwatch.alerts.rules.Rulebook.Edition;
+import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.CellMap.Run;
 import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
 import harborwatch.tracking.Territory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package harborwatch.tracking.corrections;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.edges.RollCalls;
@@ -113,7 +112,7 @@ public final class Muster {
     /** A track accounts only for the ship whose course is nearest to it. */
     private boolean isFound(Rival rival, List<Rival> rivals, Course boat) {
         Course due = rival.course().at(clock.nowMs());
-        return tracks.vicinity.at(due.latE7(), due.lonE7(), clock.nowMs(), offCourseM(rival.course())).stream()
+        return around(due.latE7(), due.lonE7(), offCourseM(rival.course())).stream()
                 .filter(track -> carriesOn(track, rival, boat))
                 .anyMatch(track -> rivals.stream()
                         .filter(other -> other.course().distanceTo(track)
@@ -126,7 +125,7 @@ public final class Muster {
         return track.birthMs > course.timeMs()
                 && track.hits > 2
                 && course.distanceTo(track) < Math.min(offCourseM(course), boat.distanceTo(track) / 2)
-                && Gaps.partingMps(Course.of(track), course)
+                && Math.hypot(track.eastMps - course.eastMps(), track.northMps - course.northMps())
                         < SAME_VELOCITY_MPS + 2 * track.errMps;
     }
 
@@ -134,4 +133,7 @@ public final class Muster {
         return ON_COURSE_M + Tuning.OFF_COURSE_SHARE * course.speedMps() * (clock.nowMs() - course.timeMs()) * 1e-3;
     }
 
+    private List<Track> around(int latE7, int lonE7, double radiusM) {
+        return tracks.vicinity.at(latE7, lonE7, clock.nowMs(), radiusM);
+    }
 }

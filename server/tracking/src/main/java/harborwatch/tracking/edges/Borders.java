@@ -1,9 +1,6 @@
 package harborwatch.tracking.edges;
 
-import java.util.function.LongPredicate;
-import java.util.List;
 import harborwatch.model.Bbox;
-import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.Territory;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.filtering.Sweep;
@@ -13,6 +10,7 @@ import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Custody;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -20,6 +18,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Which neighbours a track is near, from a cache of who owns each tile. */
 public final class Borders {
@@ -28,10 +28,6 @@ public final class Borders {
     private static final double PLOT_SCATTER_M = 200;
     /** How far past an edge a track must be, so that one which loiters there is not passed to and fro. */
     private static final double WELL_PAST_M = 30;
-    /** A neighbour's track that is this far off is not taken for a double, though the ghost lacks the last few scans. */
-    private static final double CLEAR_M = 140;
-
-    private static final double CLEAR_ERRORS = 4;
 
     /** A settled track's neighbours are found this far ahead, and kept that long. */
     private static final long FORESIGHT_MS = 4_000;
@@ -76,6 +72,7 @@ public final class Borders {
         track.custody.inlandMs = (int) (1000 * Math.max(spareM, 0) / (track.speedMps() + Sweep.spreadMps(track) + 1));
         if (spareM > 0) {
             if (track.custody.neighbours.length > 0) {
+                track.custody.isLeaving = false;
                 track.custody.neighbours = Custody.NOBODY;
                 track.custody.surveyedMs = Long.MIN_VALUE;
             }
@@ -92,8 +89,7 @@ public final class Borders {
             }
             track.custody.neighbours = found.isEmpty() ? Custody.NOBODY : found.toIntArray();
             track.custody.surveyedMs = nowMs;
-            track.custody.isClearOfEdge =
-                    !found.isEmpty() && track.isAtEase && !track.isFlying() && staysClear(track, nowMs);
+            track.custody.isLeaving = !found.isEmpty() && ownerAt(track, nowMs + 2 * FORESIGHT_MS) != territory.self();
         }
         return track.custody.neighbours;
     }
@@ -120,20 +116,10 @@ public final class Borders {
     }
 
     boolean isWellOutside(Track track, long timeMs) {
-        return areAllCorners(false, track, timeMs, WELL_PAST_M);
-    }
-
-    /** Until its next survey, and for a rest after that. */
-    private boolean staysClear(Track track, long nowMs) {
-        double halfM =
-                CLEAR_M + CLEAR_ERRORS * track.lastErrorM + track.echoM() + track.speedMps() * FORESIGHT_MS * 1e-3;
-        return areAllCorners(true, track, nowMs + FORESIGHT_MS, halfM);
-    }
-
-    private boolean areAllCorners(boolean ours, Track track, long timeMs, double halfM) {
         for (int corner = 0; corner < 4; corner++) {
-            track.positionAt(timeMs, position).move(corner < 2 ? halfM : -halfM, corner % 2 == 0 ? halfM : -halfM);
-            if ((territory.ownerAt(position.latE7, position.lonE7) == territory.self()) != ours) {
+            track.positionAt(timeMs, position)
+                    .move(corner < 2 ? WELL_PAST_M : -WELL_PAST_M, corner % 2 == 0 ? WELL_PAST_M : -WELL_PAST_M);
+            if (territory.ownerAt(position.latE7, position.lonE7) == territory.self()) {
                 return false;
             }
         }
@@ -190,7 +176,9 @@ public final class Borders {
         for (int level = 0; level < Sweep.LEVELS; level++) {
             LongPredicate isStale = tilesNear(moved, Sweep.tiling(level), 0);
             int its = level;
-            neighboursByTile.keySet().removeIf((long key) -> key % Sweep.LEVELS == its && isStale.test(key / Sweep.LEVELS));
+            neighboursByTile
+                    .keySet()
+                    .removeIf((long key) -> key % Sweep.LEVELS == its && isStale.test(key / Sweep.LEVELS));
         }
         clearanceByTile.keySet().removeIf(tilesNear(moved, CLEARANCES, MOST_CLEARANCE_M));
         LongPredicate isNear = tilesNear(moved, CLEARANCES, Sweep.LARGEST_REACH_M);

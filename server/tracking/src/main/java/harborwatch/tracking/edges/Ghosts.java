@@ -14,7 +14,6 @@ import harborwatch.tracking.pairs.Counterparts;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.rows.RowCodec;
 import harborwatch.tracking.sensor.AwakeClock;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Custody;
 import harborwatch.tracking.track.Removal;
@@ -45,13 +44,13 @@ public final class Ghosts {
     private static final int FORMAT = 7;
 
     private static final int MOST_GHOSTS = 250_000;
-    private static final long NAMESAKE_SEARCH_MS = 12_000;
     private static final double NAMESAKE_SEARCH_M = 8_000;
     private static final double ALERT_M = 60;
+    private static final double WAKING_M = 140;
     private static final long RADARS_MS = 2_000;
     /** A ghost outlives one lost renewal by this much. */
     private static final long GRACE_MS = 600;
-    /** A track that is not live is announced with each report, and changes little in between. */
+    /** A track that is not live changes little while it has no reports. */
     private static final long HIDDEN_RENEWAL_MS = 4_000;
 
     private final Territory territory;
@@ -104,8 +103,8 @@ public final class Ghosts {
     /** Returns false if there is nobody to ask. A neighbour that has the identity too sends a ghost back. */
     public boolean askForNamesakes(Track track) {
         inquiries.consider(track);
-        send(track, audienceOf(track), REVIEW_MS);
-        return track.custody.shownTo.length > 0;
+        announce(track);
+        return borders.neighboursWithin(track, NAMESAKE_SEARCH_M).length > 0;
     }
 
     /** True if another live track has its identity, on any shard. Call it at each review of a live track. */
@@ -125,9 +124,13 @@ public final class Ghosts {
     /** Call it after each review of one of our tracks, with the longest time to the next. */
     public void renew(Track track, long restMs) {
         inquiries.consider(track);
+        if (track.isLoneFix()) {
+            askAround(track);
+        }
         int[] audience = inquiries.withRivals(track, audienceOf(track));
         if (track.isLive()
                 || track.isSuppressed()
+                || (track.hits > 1 && clock.awakeMs() - track.heardAwakeMs <= REVIEW_MS)
                 || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.custody.renewalAwakeMs
                 || !Arrays.equals(audience, track.custody.shownTo)) {
             send(track, audience, restMs);
@@ -142,7 +145,7 @@ public final class Ghosts {
         if (clock.awakeMs() > Math.max(lapseAwakeMs(ghost), ghost.heardAwakeMs + orphanMs)) {
             tracks.remove(ghost);
         } else {
-            ghost.restsUntilAwakeMs = clock.awakeMs() + Timers.routineMs(ghost);
+            ghost.restsUntilAwakeMs = clock.awakeMs() + Math.max(HIDDEN_RENEWAL_MS, Timers.routineMs(ghost));
             setTimer(ghost);
         }
     }
@@ -188,6 +191,7 @@ public final class Ghosts {
         for (Track track : announced) {
             track.custody.isAnnounced = false;
             if (tracks.holds(track) && !track.isGhost()) {
+                askAround(track);
                 send(
                         track,
                         inquiries.withRivals(track, audienceOf(track)),
@@ -253,6 +257,14 @@ public final class Ghosts {
         } else if (ghost.isSuppressed() && ghost.downtimeMs > Tuning.OUTAGE_MS) {
             alertTracksNear(ghost, clock.nowMs());
         }
+        if (!ghost.isAtEase && !ghost.isFlying()) {
+            // Its owner is weighing it against the ghosts of ours, which are renewed seldom while those rest.
+            for (Track near : tracks.vicinity.of(ghost, WAKING_M)) {
+                if (!near.isGhost() && near.restsUntilAwakeMs > 0) {
+                    tracks.timers.wake(near);
+                }
+            }
+        }
         if (tracks.detections.hasAny(ghost)) {
             tracks.radarCover.notePlotted(ghost);
         }
@@ -308,15 +320,22 @@ public final class Ghosts {
         }
     }
 
-    /** A fix that may be wild, or a ship that shares its identity, is shown much further than its reports can fall. */
+    /** A fix that may be wild cannot wait for the next question to all shards, so those around are asked at once. */
+    private void askAround(Track track) {
+        if ((track.hits == 1 || !track.isLive()) && Inquiries.wasJustHeard(track, clock)) {
+            for (int shard : borders.neighboursWithin(track, NAMESAKE_SEARCH_M)) {
+                messageFor(shard).asked.add(track.identity);
+            }
+        }
+    }
+
+    /** A ship that shares its identity is shown much further than its reports can fall. */
     private int[] audienceOf(Track track) {
-        boolean isAsking =
-                (track.hits == 1 || !track.isLive()) && clock.awakeMs() - track.heardAwakeMs < NAMESAKE_SEARCH_MS;
         // A ship at anchor has one fix for minutes. Once nobody has answered for it, it is like any other.
         boolean hasNamesake = track.isLive()
                 && ((track.flags & TrackRows.FLAG_IDENTITY_CONFLICT) != 0
                         || (track.hits == 1 && tracks.holders.namesake(track) != null));
-        boolean mayHaveNamesake = track.hasIdentity() && (isAsking || hasNamesake);
+
         int[] near = borders.neighboursOf(track);
         if (track.removal != null && track.removal.survivorId != 0) {
             int[] around = borders.neighboursWithin(track, NAMESAKE_SEARCH_M);
@@ -325,7 +344,7 @@ public final class Ghosts {
                     ? around
                     : Ints.concat(around, new int[] {shard});
         }
-        return mayHaveNamesake && track.timeMs - track.transponder.heardMs < NAMESAKE_SEARCH_MS
+        return hasNamesake && track.timeMs - track.transponder.heardMs < Inquiries.JUST_HEARD_MS
                 ? borders.neighboursWithin(track, NAMESAKE_SEARCH_M)
                 : near;
     }

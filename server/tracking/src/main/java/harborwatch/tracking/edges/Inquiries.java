@@ -6,6 +6,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Partners;
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
  * After that each only asks now and then whether the other is still live.
  */
 final class Inquiries {
+    static final long JUST_HEARD_MS = 12_000;
+
     /** Each message may be lost, so the first few fixes all ask. */
     private static final int ASKING_HITS = 3;
 
@@ -87,6 +90,12 @@ final class Inquiries {
         return true;
     }
 
+    static boolean wasJustHeard(Track track, AwakeClock clock) {
+        return track.hasIdentity()
+                && clock.awakeMs() - track.heardAwakeMs < JUST_HEARD_MS
+                && track.timeMs - track.transponder.heardMs < JUST_HEARD_MS;
+    }
+
     /** The identities to ask for now. */
     long[] take() {
         if (waiting.isEmpty() || tracks.clock.awakeMs() - askedAwakeMs < EVERY_MS) {
@@ -101,7 +110,8 @@ final class Inquiries {
     /** Gives each of our tracks whose transponder may have gone to the shard that asks. */
     void answer(long identity, Consumer<Track> shower) {
         for (Track holder = tracks.holders.first(identity); holder != null; holder = holder.nextWithIdentity) {
-            if (!holder.isGhost() && holder.isOnScreen()) {
+            if (!holder.isGhost()
+                    && (holder.isOnScreen() || holder.isSuppressed() || wasJustHeard(holder, tracks.clock))) {
                 shower.accept(holder);
             }
         }

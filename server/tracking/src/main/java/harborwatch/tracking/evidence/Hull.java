@@ -115,7 +115,8 @@ public final class Hull {
     /** A quick test of whether a track may be on a ship's hull, going by the echo of a peer that is on it. */
     public static boolean mayReach(Track ship, Track peer, Track track) {
         Offset way = Gaps.wayAt(track.timeMs, peer, track);
-        return square(way.east - peer.echoEastM) + square(way.north - peer.echoNorthM) < square(reachM(ship) + ERRORS * LARGEST_ERROR_M);
+        return square(way.east - peer.echoEastM) + square(way.north - peer.echoNorthM)
+                < square(reachM(ship) + ERRORS * LARGEST_ERROR_M);
     }
 
     /** True if the direction of the keel is known. */

@@ -9,7 +9,6 @@ import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.SteadyCourse;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;

@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Status;
@@ -8,11 +7,10 @@ import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.filtering.Sweep;
-import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.identity.Rivalry;
 import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.pairs.Encounters;
@@ -23,7 +21,6 @@ import harborwatch.tracking.pairs.Sightings.Verdict;
 import harborwatch.tracking.pairs.Successions;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Search;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
@@ -364,7 +361,7 @@ final class Duplicates {
     }
 
     private boolean isFirstPlotOf(Track track, Track flight) {
-        
+
         return track.isShownUnproven()
                 && track.timeMs < flight.timeMs
                 && track.isSameAlarmAs(flight)
@@ -420,11 +417,11 @@ final class Duplicates {
     /** Keeps those of some tracks whose uncertainty now reaches a circle around one. */
     private List<Track> within(Track track, List<Track> near, double radiusM) {
         var inReach = new ArrayList<Track>();
-        
+
         for (Track other : near) {
             if (other != track) {
                 double seconds = (clock.nowMs() - other.timeMs) * 1e-3;
-                
+
                 double vagueM =
                         Pair.MARGIN_M + ERRORS_OF_REACH * other.errM + Sweep.spreadMps(other) * (Math.abs(seconds) + 2);
                 if (square(Gaps.metresAt(clock.nowMs(), track, other)) < square(radiusM) + square(vagueM)) {

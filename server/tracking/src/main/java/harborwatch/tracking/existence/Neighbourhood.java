@@ -1,13 +1,10 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.tracking.evidence.Gaps;
-import static harborwatch.tracking.geometry.Numbers.square;
-
 import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.sensor.AwakeClock;
@@ -49,7 +46,7 @@ final class Neighbourhood {
     /** Sets the fields from the tracks around one, and returns the rival if there is one within a distance. */
     @Nullable
     Track survey(Track track, List<Track> near, double withinM) {
-        
+
         Track rival = null;
         gapM = withinM;
         secondGapM = Double.MAX_VALUE;
@@ -60,7 +57,7 @@ final class Neighbourhood {
                 continue;
             }
             Offset offset = Gaps.wayAt(clock.nowMs(), track, other);
- double distanceM = offset.length();
+            double distanceM = offset.length();
             if (!other.isLive()) {
                 contenders += !other.wasEverLive && other.hits > 2 && distanceM < CONTENDER_M ? 1 : 0;
                 continue;
@@ -86,7 +83,6 @@ final class Neighbourhood {
         secondGapM = secondGapM < RADIUS_M ? secondGapM : Double.MAX_VALUE;
         return rival;
     }
-
 
     private void include(Track track) {
         double share = 1.0 / ++members;

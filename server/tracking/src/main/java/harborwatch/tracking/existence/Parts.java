@@ -25,7 +25,6 @@ import harborwatch.tracking.pairs.Room;
 import harborwatch.tracking.pairs.StationKeeping;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Part;

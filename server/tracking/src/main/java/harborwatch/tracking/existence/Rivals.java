@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
@@ -25,6 +24,7 @@ final class Rivals {
     private final Long2ObjectMap<List<Track>> shipsByTile = new Long2ObjectOpenHashMap<>();
     private final LongArrayList tiles = new LongArrayList();
     private final Position place = new Position();
+    private final Offset gap = new Offset();
     private final long nowMs;
     private double widestM;
 
@@ -64,7 +64,8 @@ final class Rivals {
     private boolean anyReaches(long tile, Track track) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
-                    && Gaps.metres(other, place.latE7, place.lonE7)
+                    && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
+                                    .length()
                             < Rival.reachM(Course.of(other), nowMs)) {
                 return true;
             }

@@ -8,7 +8,6 @@ import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Pace;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Sensor;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
 import java.util.List;
@@ -82,6 +81,7 @@ public final class Suspicion {
             return false;
         }
         double odds = odds(track, tracks.vicinity.of(track, clock.nowMs(), reachM(track)));
+        track.doubts.odds = (float) Math.min(odds, MOST_ODDS);
         track.doubts.suspicion = (float) (GAIN * odds);
         noteDoubt(track);
         // It may start unconfirmed, but not on the brink of being hidden again.

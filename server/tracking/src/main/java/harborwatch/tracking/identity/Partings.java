@@ -1,15 +1,14 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Correction.Target;
 import harborwatch.model.Kind;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.EchoSearch;
 import harborwatch.tracking.pairs.Partners;
 import harborwatch.tracking.rows.Changes;
@@ -191,7 +190,7 @@ public final class Partings {
         Offset offset = Gaps.wayAt(echo.timeMs, ship, echo);
         double variance = square(echo.errM) + square(ship.errM);
         gap.at(offset.east, offset.north).spread(variance, 0, variance);
-        
+
         boolean mayBeOnIt = Hull.mayBeShip(ship)
                 && (Gaps.partingMps(echo, ship) > PARTING_MPS + echo.errMps
                         ? Hull.covers(ship, gap, 1, true)

@@ -1,11 +1,11 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.Succession;
 import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.pairs.Partners;
@@ -161,9 +161,7 @@ public final class Rivalry {
     /** Over a longer gap a ship can turn by more, and the way between is that of the mean of the two velocities. */
     private static boolean continues(Course last, Course first, Report fix) {
         double seconds = Math.abs(fix.timeMs - last.timeMs()) * 1e-3;
-        double changeMps = fix.hasVelocity()
-                ? Gaps.partingMps(first, last)
-                : 0;
+        double changeMps = fix.hasVelocity() ? Gaps.partingMps(first, last) : 0;
         double missM = fix.hasVelocity()
                 ? Route.missM(last, first)
                 : last.distanceTo(fix.timeMs, first.latE7(), first.lonE7());

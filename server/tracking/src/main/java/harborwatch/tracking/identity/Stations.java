@@ -1,9 +1,9 @@
 package harborwatch.tracking.identity;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.Report;

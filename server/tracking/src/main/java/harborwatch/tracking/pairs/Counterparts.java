@@ -1,10 +1,8 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.track.Course;
-import harborwatch.tracking.evidence.Gaps;
-import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Removal;
 import harborwatch.tracking.track.Track;
 import java.util.List;
@@ -60,7 +58,9 @@ public final class Counterparts {
         Track found = null;
         for (Track other : near) {
             double reachM = Math.min(WIDEST_REACH_M, REACH_M + ERRORS * (known.errM + other.errM));
-if (other != known && other.isOnScreen() && Course.of(other).distanceTo(known.timeMs, place.latE7, place.lonE7) < reachM) {
+            if (other != known
+                    && other.isOnScreen()
+                    && Course.of(other).distanceTo(known.timeMs, place.latE7, place.lonE7) < reachM) {
                 if (found != null) {
                     return null;
                 }
@@ -78,5 +78,4 @@ if (other != known && other.isOnScreen() && Course.of(other).distanceTo(known.ti
                 ? found
                 : null;
     }
-
 }

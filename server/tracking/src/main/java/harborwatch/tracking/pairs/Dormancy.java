@@ -1,10 +1,8 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
-import static harborwatch.tracking.geometry.Numbers.square;
-
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Blindness;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.track.Course;
@@ -68,7 +66,7 @@ public final class Dormancy {
 
     private static boolean carriesOn(Track track, Track dormant) {
         double reachM = Math.min(Blindness.reachM(dormant, track.timeMs), WIDEST_REACH_M) + ERRORS * track.errM;
-        
+
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
         return mayCarryOn(track, dormant)
                 && ((missM(track, dormant) < reachM
@@ -104,8 +102,7 @@ public final class Dormancy {
         double fasterMps = track.speedMps() - dormant.speedMps();
         double speedMps = dormant.speedMps() + Math.max(fasterMps, 0);
         double runM = speedMps * (track.timeMs - dormant.timeMs) * 1e-3;
-        return Math.abs(fasterMps) < slackMps
-                && Gaps.metres(dormant, track) < runM + WIDEST_REACH_M;
+        return Math.abs(fasterMps) < slackMps && Gaps.metres(dormant, track) < runM + WIDEST_REACH_M;
     }
 
     /** A speed that is within its error would in minutes lead far from an echo that lies still. */

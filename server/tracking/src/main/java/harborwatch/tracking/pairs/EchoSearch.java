@@ -1,11 +1,11 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -74,8 +74,7 @@ public final class EchoSearch {
     /** True if one object's plots can fall to either track, and no scan has lately seen both. */
     static boolean shareOneEcho(Track track, Track ship, Tracks tracks) {
         double reachM = MARGIN_M + 2 * ERRORS * Math.max(track.sight.errorM, ship.sight.errorM) + hullM(ship);
-        return Course.of(ship).distanceTo(track) < reachM
-                && !tracks.detections.hasSeenBoth(track, ship);
+        return Course.of(ship).distanceTo(track) < reachM && !tracks.detections.hasSeenBoth(track, ship);
     }
 
     private static double hullM(Track ship) {
@@ -175,9 +174,7 @@ public final class EchoSearch {
     private @Nullable Track wingmanOf(Track flight) {
         long nowMs = tracks.clock.nowMs();
         for (Track other : tracks.vicinity.of(flight, nowMs, FORMATION_M)) {
-            if (mayBeItsEcho(other, flight)
-                    && Gaps.partingMps(other, flight)
-                            < FORMATION_MPS + 2 * other.errMps) {
+            if (mayBeItsEcho(other, flight) && Gaps.partingMps(other, flight) < FORMATION_MPS + 2 * other.errMps) {
                 return other;
             }
         }

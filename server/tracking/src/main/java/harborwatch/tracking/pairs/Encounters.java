@@ -1,10 +1,10 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Kind;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.sensor.Sensor;
@@ -72,8 +72,7 @@ public final class Encounters {
 
     /** A neighbour's track may have passed to the named one's own echo. One that only crosses her way has not. */
     private static boolean hasSettledOn(Track named, Track other) {
-        return Course.of(named).distanceTo(other) < Pair.TOUCHING_M
-                && Gaps.partingMps(named, other) < other.errMps;
+        return Course.of(named).distanceTo(other) < Pair.TOUCHING_M && Gaps.partingMps(named, other) < other.errMps;
     }
 
     /** True if a plot that fits both is the other's, since that had the only echo while they were apart. */
@@ -286,9 +285,7 @@ public final class Encounters {
     }
 
     private static int scansTogether(Track named, Track other, Tracks tracks) {
-        return tracks.detections
-                .overlap(named, other, 0, Integer.SIZE)
-                .resolved();
+        return tracks.detections.overlap(named, other, 0, Integer.SIZE).resolved();
     }
 
     private boolean hadAnEchoEach(Track named, Track other) {

@@ -1,11 +1,11 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Casualties;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -124,7 +124,7 @@ public final class Pair {
 
     /** Two settled tracks that are both being fed, on courses that one object cannot be on. */
     public static boolean cross(Track track, Track other) {
-        
+
         double doubtMps = CROSSING_MPS + CROSSING_SIGMAS * (track.errMps + other.errMps);
         return Gaps.partingMps(track, other) > doubtMps
                 && Math.min(track.hits, other.hits) >= YOUNG_HITS
@@ -158,7 +158,6 @@ public final class Pair {
         return fastestMps - faster.errMps > Motion.FASTEST_VESSEL_MPS
                 && !(track.hasIdentity() && track.identity == other.identity)
                 && (Math.min(one.speedMps(), two.speedMps()) < fastestMps / 3
-                        || Gaps.partingMps(one, two)
-                                > doubtMps + TURN_MPS2 * seconds);
+                        || Gaps.partingMps(one, two) > doubtMps + TURN_MPS2 * seconds);
     }
 }

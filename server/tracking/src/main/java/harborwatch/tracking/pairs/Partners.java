@@ -1,7 +1,7 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import harborwatch.model.Identity;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;

@@ -1,11 +1,10 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
-import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Track;
@@ -47,8 +46,7 @@ public final class Room {
                     && other.isLive()
                     && other.hits >= Pair.YOUNG_HITS
                     && !other.isLean
-                    && square(Gaps.partingMps(ship, other))
-                            < SAME_COURSE_SQUARED * ship.speedSquared()) {
+                    && square(Gaps.partingMps(ship, other)) < SAME_COURSE_SQUARED * ship.speedSquared()) {
                 return room * ROOM_IN_COMPANY;
             }
         }
@@ -95,8 +93,7 @@ public final class Room {
                     && other != ship
                     && other.hits > 1
                     && other.part == null
-                    && Gaps.metres(ship, other)
-                            < radiusM) {
+                    && Gaps.metres(ship, other) < radiusM) {
                 near++;
             }
         }

@@ -1,15 +1,12 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.evidence.Detections;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.geometry.Offset;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.Report;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
@@ -87,8 +84,7 @@ public final class Sightings {
         if (!splitBySensor && !isNear(track, other, around)) {
             return Verdict.APART;
         }
-        Detections.Overlap overlap =
-                tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
         if (!splitBySensor && overlap.either() < SCANS_TO_MERGE && pair.isClose() && haveSharedPlots(track, other)) {
             return Verdict.ONE_OBJECT;
         }
@@ -109,8 +105,7 @@ public final class Sightings {
         if (!isNear(track, other, around)) {
             return true;
         }
-        Detections.Overlap overlap =
-                tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
+        Detections.Overlap overlap = tracks.detections.overlap(track, other, Detections.WINDOW_MS, Tuning.LEAST_SCANS);
         if (!pair.isClose()) {
             return overlap.both() > overlap.either() / 8
                     || areSeenBySensorsOfTheirOwn(overlap)
@@ -142,8 +137,8 @@ public final class Sightings {
         if (silentMs > LONGEST_TURN_MS || track.mooring != null) {
             return false;
         }
-        Detections.Overlap overlap = tracks.detections.overlap(
-                track, other, (int) silentMs + 2 * Detections.WINDOW_MS, MEMORY_SCANS);
+        Detections.Overlap overlap =
+                tracks.detections.overlap(track, other, (int) silentMs + 2 * Detections.WINDOW_MS, MEMORY_SCANS);
         return overlap.telling()
                 && overlap.either() >= SCANS_TO_MERGE + 2 * overlap.both()
                 && overlap.both() < SCANS_TO_RESOLVE
@@ -205,7 +200,12 @@ public final class Sightings {
     /** Plots that are far enough off to split an object would have gone to such a neighbour first. */
     private boolean hasNeighbourWithin(Track track, Track other, List<Track> around, double radiusM) {
         for (Track third : around) {
-            if (third != track && third != other && third.isLive() && Gaps.metresAt(track.timeMs, track, third) < radiusM) { return true; }
+            if (third != track
+                    && third != other
+                    && third.isLive()
+                    && Gaps.metresAt(track.timeMs, track, third) < radiusM) {
+                return true;
+            }
         }
         return false;
     }

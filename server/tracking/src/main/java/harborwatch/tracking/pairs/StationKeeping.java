@@ -1,11 +1,11 @@
 package harborwatch.tracking.pairs;
 
-import harborwatch.tracking.evidence.Gaps;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.estimation.Gaussian;
 import harborwatch.tracking.estimation.Motion;
+import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Offset;
@@ -66,7 +66,7 @@ public final class StationKeeping {
         // A leg begins on each fix that belies the one before. With none, only a recent turn can have gone unnoticed.
         Course leg = ship.transponder.route.legAt(last.timeMs());
         boolean isBorneOut = leg != null && leg.timeMs() < sinceMs;
-        
+
         if (isBorneOut && Gaps.partingMps(Course.of(echo), last) > UNNOTICED_RAD * last.speedMps()) {
             return false;
         }

@@ -6,7 +6,6 @@ import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.evidence.Score;
-import harborwatch.tracking.sensor.Sensors;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Leap;

@@ -13,9 +13,8 @@ public final class Custody {
 
     /** For how long after its last review its reports cannot fall in a neighbour's cell. */
     public int inlandMs;
-
-    /** It has neighbours, but is settled so far from their cells that they need its ghost only for stray and late reports. */
-    public boolean isClearOfEdge;
+    /** Its course leads into a neighbour's cell within a few seconds, so it does not rest. */
+    public boolean isLeaving;
 
     /** The neighbours that have its ghost, and when they are next to hear of it, or for a ghost when we are. */
     public int[] shownTo = NOBODY;
