@@ -141,6 +141,7 @@ def describe(part: Part, figures: dict[str, float], cores: int) -> str:
         "BREAKS-PROMISE-3": figures["accepted_worst10s"] > PROMISED_MS,
         "REFUSES-OVER-1%": figures["refused"] > MOST_REFUSED_PERCENT,
         "LOAD-WAS-LATE": figures["sender_lag"] > figures["worst10s"],
+        "LOAD-LACKED-FILES": figures["unsent"] > 0,
         "HOST-WITHHELD-CPU": withheld > MOST_WITHHELD_SHARE * cores * figures["seconds"],
     }
     return " ".join(words + [warning for warning, is_so in warnings.items() if is_so])

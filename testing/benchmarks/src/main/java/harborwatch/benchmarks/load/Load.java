@@ -207,7 +207,8 @@ public final class Load implements Callable<Integer> {
             double siteMbitPerS,
             double stolenS,
             double foreignS,
-            long unansweredAttempts) {}
+            long unansweredAttempts,
+            long unsentAttempts) {}
 
     private interface Sending {
         /** Returns at once. It calls {@code onLeaving} as it takes up the packet, and {@code onSettled} when it is done. */
@@ -285,7 +286,7 @@ public final class Load implements Callable<Integer> {
             drain(accounts);
             HostCpu host = HostCpu.read(nodes.cores()).since(hostBefore);
             double foreignS = Math.max(0, host.busyS() - (usage.cpuSeconds() - nodesBeforeS));
-            return new Costs(usage, ownCores, siteMbitPerS, host.stolenS(), foreignS, sensors.unansweredAttempts.sum());
+            return new Costs(usage, ownCores, siteMbitPerS, host.stolenS(), foreignS, sensors.unansweredAttempts.sum(), sensors.unsentAttempts.sum());
         }
     }
 
@@ -309,20 +310,21 @@ public final class Load implements Callable<Integer> {
 
     private void report(Accounts accounts, Costs costs) {
         Latency screens = accounts.screens.local.latency();
-        System.out.println("second   saved/s  unsaved %  cores  p99 ms  to a screen");
+        System.out.println("second   saved/s  unsaved %  cores  p99 ms  to a screen  if accepted");
         for (int from = 0; from < warmS + windowS; from += rowLengthS) {
             int length = Math.min(rowLengthS, warmS + windowS - from);
             IntPredicate seconds = between(from, from + length);
             Accounts.Totals totals = accounts.totals(seconds);
             System.out.printf(
                     Locale.ROOT,
-                    "%6d %9d %10.2f %6.1f %7d %12d%n",
+                    "%6d %9d %10.2f %6.1f %7d %12d %12d%n",
                     from,
                     totals.saved() / length,
                     unsavedPercent(totals),
                     costs.nodes.cores(from * 1000L, (from + length) * 1000L),
                     p99(accounts.stream, seconds),
-                    p99(screens, seconds));
+                    p99(screens, seconds),
+                    p99(accounts.accepted, seconds));
         }
         printSpans(accounts);
         IntPredicate measured = between(warmS, warmS + windowS);
@@ -332,7 +334,7 @@ public final class Load implements Callable<Integer> {
                 Locale.ROOT,
                 "saved/s=%d unsaved=%.2f%% cores=%.2f ns=%.0f p99=%d worst10s=%d screen_p99=%d screen_worst10s=%d"
                         + " site_mbit=%.0f lost=%d phantoms=%d sender_lag=%d own_cores=%.1f"
-                        + " refused=%.2f%% accepted_worst10s=%d unanswered=%d per_cpu_second=%.0f stolen_s=%.1f foreign_s=%.1f seconds=%d%n",
+                        + " refused=%.2f%% accepted_worst10s=%d unanswered=%d unsent=%d per_cpu_second=%.0f stolen_s=%.1f foreign_s=%.1f seconds=%d%n",
                 totals.saved() / windowS,
                 unsavedPercent(totals),
                 cores,
@@ -349,6 +351,7 @@ public final class Load implements Callable<Integer> {
                 100.0 * totals.refused() / totals.timely(),
                 accounts.accepted.worstWindowP99(second -> second >= warmS),
                 costs.unansweredAttempts,
+                costs.unsentAttempts,
                 accounts.totals(_ -> true).saved() / costs.nodes.cpuSeconds(),
                 costs.stolenS,
                 costs.foreignS,

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -45,12 +46,14 @@ final class PlainSensors implements AutoCloseable {
 
     private static final int REHEARSED_PACKETS = 6_000;
 
+    private static final int FILES = (int) Math.min(
+            ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount(),
+            1 << 24);
+
     static {
         // Each client would else keep its peak of connections to every node, and run out of files. Fewer idle ones only
         // add new ones.
-        long files =
-                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
-        System.setProperty("jdk.httpclient.connectionPoolSize", Long.toString(Math.min(files / 4 / CLIENTS, 1 << 20)));
+        System.setProperty("jdk.httpclient.connectionPoolSize", Integer.toString(FILES / 4 / CLIENTS));
     }
 
     /** Told of rows that will not be sent again. A null verdict is an unknown outcome. */
@@ -59,6 +62,10 @@ final class PlainSensors implements AutoCloseable {
     }
 
     final LongAdder unansweredAttempts = new LongAdder();
+    /** Those that found no file for their socket in time. Only a cluster that leaves thousands waiting causes any. */
+    final LongAdder unsentAttempts = new LongAdder();
+
+    private final Semaphore sockets = new Semaphore(FILES / 2, true);
     private final Access access;
     private final boolean insists;
     private final List<HttpClient> clients;
@@ -149,11 +156,17 @@ final class PlainSensors implements AutoCloseable {
     }
 
     private @Nullable HttpResponse<byte[]> attempt(HttpClient http, JsonPost post, int node, long patienceMs) {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(sockets, Duration.ofMillis(patienceMs))) {
+            unsentAttempts.increment();
+            return null;
+        }
         try {
             return http.send(
                     post.request(access, node, Duration.ofMillis(patienceMs)), HttpResponse.BodyHandlers.ofByteArray());
         } catch (IOException | InterruptedException noReply) {
             return null;
+        } finally {
+            sockets.release();
         }
     }
 
