@@ -64,7 +64,13 @@ public final class Probation {
         if (nowMs - takenOverAtMs < (lagging.isEmpty() ? SHORTEST_BACKLOG_MS : LONGEST_TRIAL_MS)) {
             barred.addAll(survivors);
         }
-        barred.addAll(Maps.filterValues(terms, term -> nowMs < term.untilMs()).keySet());
+        terms.forEach((node, term) -> {
+            // An overload costs every node its workers in turn, and the last to hold them cannot carry them all.
+            boolean isNeeded = !lagging.isEmpty() && !lagging.contains(node);
+            if (nowMs < (isNeeded ? term.untilMs() - term.lengthMs() + FIRST_TERM_MS : term.untilMs())) {
+                barred.add(node);
+            }
+        });
         return barred;
     }
 

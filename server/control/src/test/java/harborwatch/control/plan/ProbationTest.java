@@ -24,6 +24,21 @@ final class ProbationTest {
     }
 
     @Test
+    void butItIsSoonTriedAgainWhenTheOthersCannotKeepUp() {
+        for (round(); nowMs < 300_000; round()) {
+            cluster.leaders.replaceAll((_, leader) -> leader == 3 ? 1 : leader);
+        }
+        cluster.leaders.replaceAll((_, leader) -> leader == 3 ? 1 : leader);
+
+        cluster.lagsMs.put(1, 2_000L);
+        for (long untilMs = nowMs + 20_000; nowMs < untilMs; ) {
+            round();
+        }
+
+        assertThat(cluster.workersOn(3)).isPositive();
+    }
+
+    @Test
     void aNodeThatWasMerelyDownGetsItsShareBackAtOnce() {
         round();
         cluster.down.add(3);

@@ -209,7 +209,7 @@ public final class FollowerPace {
             follower.slow &= isJudged;
             follower.fedAtMs = isStarved.test(node) ? follower.fedAtMs : nowMs;
             follower.starved = nowMs - follower.fedAtMs > OWN_CORES_TIMED_MS
-                    && (isFed || (follower.starved && nowMs - fedAtMs < RECOVERED_AFTER_MS));
+                    && (follower.starved ? nowMs - fedAtMs < RECOVERED_AFTER_MS : isFed && couldTakeWork(nowMs));
             if (follower.slow || follower.starved) {
                 slow.add(node);
             } else if (isJudged || wasOverloaded(nowMs)) {
@@ -217,6 +217,10 @@ public final class FollowerPace {
             }
         });
         return new Verdicts(List.copyOf(slow), List.copyOf(prompt));
+    }
+
+    private boolean couldTakeWork(long nowMs) {
+        return busiest < BUSY_FRACTION && !wasOverloaded(nowMs);
     }
 
     /** Links that are all too narrow each drain now and then, and moving work would only add to their load. */
@@ -227,7 +231,7 @@ public final class FollowerPace {
     private void judge(Follower follower, double usualMs, long nowMs) {
         // TCP may need a second round trip for a large append.
         double mostMs = follower.bestMs() + Math.max(SLOWER_BY_FACTOR * usualMs, usualMs + SLOWER_BY_MS);
-        boolean couldTakeWork = busiest < BUSY_FRACTION && !wasOverloaded(nowMs);
+        boolean couldTakeWork = couldTakeWork(nowMs);
         boolean lags = follower.excessMs() > mostMs && (follower.slow || couldTakeWork);
         if (!couldTakeWork || nowMs - follower.judgedAtMs > FORGET_AFTER_MS) {
             follower.promptAtMs = nowMs;
