@@ -28,4 +28,4 @@ Beside each of three plain floods, the flooding sender repeated a saved report 1
 **Still unread.** A token that holds all the connections or memory that it may gets 429 before its body is received. That speaks only of its own attempt.
 A line that names `sensor` or `seq` twice [is refused](line-with-two-ids.md).
 
-Since 0.10.0 [only the owners](../one-queue-one-deadline.md#asking-only-the-owners) of a body's areas are asked (`RepeatFinderTest`, `AreaSkimmerTest`).
+Since 0.10.0 [only the owners](../one-queue-one-deadline.md#asking-only-the-owners) of a body's areas are asked (`RepeatFinderTest`, `RefusingTest`).

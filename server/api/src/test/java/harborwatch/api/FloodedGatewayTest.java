@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
+import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +96,35 @@ class FloodedGatewayTest {
                     .filteredOn(reply -> reply.statusCode() != 429)
                     .allMatch(reply ->
                             reply.body().startsWith("{\"saved\":0,\"refused\":[{\"line\":1,\"reason\":\"overload\""));
+        }
+    }
+
+    /** The workers have room for it. On a busy machine the gateway may have forgotten by then, so it is tried until it has not. */
+    @Test
+    void whatMayHaveUsedUpItsTimeAtAnotherNodeIsRefusedAndNotAskedToComeAgain() throws Exception {
+        try (var server = new TestServer(TestServer.ROOMY)) {
+            var refusal = new Outcome(List.of(new Outcome.Refusal(0, Verdict.OVERLOAD, 0)));
+            server.workers = rows -> rows.sensor[0].equals("unanswered")
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.completedFuture(
+                            rows.sensor[0].equals("refused") ? refusal : new Outcome(List.of()));
+            HttpRequest.Builder old = server.post(PATH, ADMIN, dated(line("old", 1), TestServer.LINES_TIME - 4_500));
+            HttpResponse<String> reply = server.send(old);
+            assertThat(reply.body()).startsWith("{\"saved\":1,");
+
+            while (reply.body().startsWith("{\"saved\":1,")) {
+                server.send(server.post(PATH, ADMIN, line("refused", 1)));
+                server.submitted.clear();
+                var unanswered = server.sendAsync(server.post(PATH, ADMIN, line("unanswered", 1)));
+                server.submitted.take();
+                unanswered.cancel(true);
+                reply = server.send(old);
+            }
+
+            assertThat(reply.body()).startsWith("{\"saved\":0,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
+            assertThat(reply.headers().firstValue("Retry-After")).isEmpty();
+            assertThat(server.send(server.post(PATH, ADMIN, line("live", 1))).body())
+                    .startsWith("{\"saved\":1,");
         }
     }
 

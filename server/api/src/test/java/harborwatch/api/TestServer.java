@@ -83,7 +83,7 @@ public final class TestServer implements AutoCloseable {
                 new IngestEndpoints(
                         recorded,
                         ids -> savedAmong.apply(ids),
-                        () -> 1,
+                        () -> false,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         IngestEndpoints.Bearings.NONE,
                         limits,

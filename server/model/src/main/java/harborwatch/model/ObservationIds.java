@@ -37,7 +37,6 @@ public final class ObservationIds {
 
     private final Map<String, Numbers> bySensor = new HashMap<>();
     private final IntSet areas = new IntOpenHashSet(0);
-    private boolean isAnywhere;
     private int words;
 
     public void add(String sensor, long seq) {
@@ -60,14 +59,9 @@ public final class ObservationIds {
         areas.add(area);
     }
 
-    /** For a report whose position is not known. */
-    public void addAnywhere() {
-        isAnywhere = true;
-    }
-
     /** Empty if the reports may lie anywhere. */
     public IntSet areas() {
-        return isAnywhere ? IntSet.of() : areas;
+        return areas;
     }
 
     /** Adds so many ids that count up. */

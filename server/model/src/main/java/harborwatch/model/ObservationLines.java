@@ -52,7 +52,7 @@ public final class ObservationLines {
                 readLine(bytes, start, end - start, true);
                 continue;
             }
-            end = find(bytes, start, to, '\n', '\n');
+            end = lineEnd(bytes, start, to);
             if (end < to && pendingLength == 0) {
                 readLine(bytes, start, end - start, false);
             } else {
@@ -78,19 +78,16 @@ public final class ObservationLines {
         return sensorOfInvalidLine;
     }
 
-    /** The first of two ASCII bytes, or {@code to}. It looks at eight bytes at a time. */
-    public static int find(byte[] bytes, int from, int to, char one, char other) {
-        long ones = one * ONES;
-        long others = other * ONES;
+    /** The first line break, or {@code to}. It looks at eight bytes at a time. */
+    private static int lineEnd(byte[] bytes, int from, int to) {
         int at = from;
         for (; at <= to - Long.BYTES; at += Long.BYTES) {
-            long word = ByteWriter.longAt(bytes, at);
-            long found = zerosIn(word ^ ones) | zerosIn(word ^ others);
+            long found = zerosIn(ByteWriter.longAt(bytes, at) ^ ('\n' * ONES));
             if (found != 0) {
                 return at + (Long.bitCount((found - 1) & ~found) >>> 3);
             }
         }
-        while (at < to && bytes[at] != one && bytes[at] != other) {
+        while (at < to && bytes[at] != '\n') {
             at++;
         }
         return at;

@@ -206,7 +206,7 @@ final class HttpFront implements AutoCloseable {
                 new IngestEndpoints(
                         data.router()::submit,
                         data.router()::savedAmong,
-                        data.router()::areasWorthNaming,
+                        data.router()::needsAreas,
                         ledger,
                         bearings,
                         limits,

@@ -7,8 +7,10 @@ import harborwatch.services.ApiException;
 sealed interface Body permits BinaryBody, JsonBody {
     Submission read();
 
-    /** For a body that there is no time to read. One that lies in more than {@code mostAreas} may be said to lie anywhere. */
-    Skim skim(int mostAreas);
+    /** For a body that is shed. Unless it {@code needsAreas}, it may be said to lie anywhere. */
+    default Skim skim(boolean needsAreas) {
+        return Skim.of(read());
+    }
 
     static void checkCount(long observations) {
         if (observations > ObservationFormat.MAX_PER_REQUEST) {

@@ -47,7 +47,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,13 +63,14 @@ public final class IngestEndpoints implements Endpoints {
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
+    private static final String RETRY_IN_A_FLOOD_AFTER_S = "3";
     private static final String TURN = "turn";
     private static final String TURN_AT_MS = "turnAtMs";
 
     private final Workers workers;
     private final InstantSource clock;
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
-    private final IntSupplier areasWorthNaming;
+    private final BooleanSupplier needsAreas;
     private final SensorLedger sensors;
     private final Bearings bearings;
     private final MemoryBudget budget;
@@ -107,7 +107,7 @@ public final class IngestEndpoints implements Endpoints {
     public IngestEndpoints(
             Workers workers,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
-            IntSupplier areasWorthNaming,
+            BooleanSupplier needsAreas,
             SensorLedger sensors,
             Bearings bearings,
             Limits limits,
@@ -116,7 +116,7 @@ public final class IngestEndpoints implements Endpoints {
         this.workers = workers;
         this.clock = clock;
         this.savedAmong = savedAmong;
-        this.areasWorthNaming = areasWorthNaming;
+        this.needsAreas = needsAreas;
         windows = new Windows(limits.firstWindowBytes(), AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
         this.bearings = bearings;
@@ -170,6 +170,10 @@ public final class IngestEndpoints implements Endpoints {
 
     private static boolean isResent(RoutingContext request) {
         return request.request().headers().contains(ObservationFormat.RESENT_HEADER);
+    }
+
+    private static boolean asksForThinning(RoutingContext request) {
+        return request.request().headers().contains(Thinning.HEADER);
     }
 
     private static long deadlineOf(RoutingContext request) {
@@ -238,6 +242,11 @@ public final class IngestEndpoints implements Endpoints {
                     : CompletableFuture.completedFuture(hadInSocket);
             CompletableFuture<Verdicts> verdicts = turn.thenCompose(this::onTurn);
             long inSocketMs = hadInSocket == null ? 0 : hadInSocket.waitedMs();
+            var _ = ended.thenRun(() -> {
+                if (!verdicts.isDone()) {
+                    windows.onGivenUp(Lane.LIVE.of(sender), lane.of(sender));
+                }
+            });
             Future.fromCompletionStage(verdicts, eventLoop)
                     .andThen(_ -> memory.release())
                     .onSuccess(all -> reply(all, inSocketMs))
@@ -250,7 +259,7 @@ public final class IngestEndpoints implements Endpoints {
                     && Throwables.getRootCause(failure) instanceof ApiException refusal
                     && refusal.status() == 429
                     && !Replies.isOver(request)) {
-                request.response().putHeader(HttpHeaders.RETRY_AFTER, Integer.toString(Lane.OLD_AFTER_S));
+                request.response().putHeader(HttpHeaders.RETRY_AFTER, RETRY_IN_A_FLOOD_AFTER_S);
             }
             request.fail(failure);
         }
@@ -281,7 +290,8 @@ public final class IngestEndpoints implements Endpoints {
         private CompletableFuture<Verdicts> onTurn(Turn turn) {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
-            boolean givesWay = lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender));
+            boolean mayBeOverdue = lane == Lane.BACKLOG && isResending();
+            boolean givesWay = mayBeOverdue || (lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender)));
             if (pass != null && !givesWay && !ended.isDone() && !memory.isOverBudget()) {
                 return submit(
                         pass.renew((long) bodyBytes * weightOf(request)),
@@ -289,7 +299,7 @@ public final class IngestEndpoints implements Endpoints {
             }
             turn.release();
             isInFlood = givesWay || windows.isFlooding(lane.of(sender));
-            return shed(turn.waitedMs() <= Windows.DEADLINE_MS);
+            return shed(turn.waitedMs() <= Windows.DEADLINE_MS && !mayBeOverdue);
         }
 
         private CompletableFuture<Verdicts> submit(Windows.Pass pass, Supplier<Submission> reading) {
@@ -341,14 +351,23 @@ public final class IngestEndpoints implements Endpoints {
                     });
         }
 
-        /** A 429 asks for the body again. A backlog would then come again and again, and take the time that the shortage leaves. */
+        /**
+         * A 429 asks for the body again, which takes the time that the shortage leaves, and saves it late if it was in doubt. The
+         * Java client decides that for itself, and is spared a long reply.
+         */
         private boolean mayComeAgain() {
-            return lane == Lane.LIVE || isResent(request) || windows.mayComeAgain(lane.of(sender), bodyBytes);
+            return isResent(request)
+                    || asksForThinning(request)
+                    || (!isResending() && windows.mayComeAgain(lane.of(sender), bodyBytes));
+        }
+
+        private boolean isResending() {
+            return windows.isResending(Lane.LIVE.of(sender));
         }
 
         private Skim skim() {
             if (firstSkim == null) {
-                firstSkim = Objects.requireNonNull(body).skim(areasWorthNaming.getAsInt());
+                firstSkim = Objects.requireNonNull(body).skim(needsAreas.getAsBoolean());
             }
             return firstSkim;
         }
@@ -430,9 +449,7 @@ public final class IngestEndpoints implements Endpoints {
         private void reply(Verdicts verdicts, long inSocketMs) {
             metrics.onAnswered(
                     verdicts, inSocketMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos));
-            if (!verdicts.thinningByShard().isEmpty()
-                    && request.request().headers().contains(Thinning.HEADER)
-                    && !Replies.isOver(request)) {
+            if (!verdicts.thinningByShard().isEmpty() && asksForThinning(request) && !Replies.isOver(request)) {
                 request.response().putHeader(Thinning.HEADER, Thinning.toHeader(verdicts.thinningByShard()));
             }
             Replies.bytes(request, "application/json", verdicts.toReply(unknown));

@@ -79,7 +79,7 @@ public final class IngestRehearsal {
         var ingest = new IngestEndpoints(
                 (_, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
-                () -> 1,
+                () -> false,
                 new SensorLedger(limits.sensors(), InstantSource.system()),
                 IngestEndpoints.Bearings.NONE,
                 limits,

@@ -13,6 +13,8 @@ import java.util.List;
 /** JSON Lines. */
 final class JsonBody implements Body, ObservationLines.Listener {
     private static final int SHORT_LINE_BYTES = 120;
+    /** Reading so little costs less than its request, and only its own shards need then be asked for its repeats. */
+    private static final int SMALL_BYTES = 32 << 10;
 
     private final byte[] bytes;
     private final Observations batch = new Observations(0);
@@ -20,6 +22,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
     private final List<Refusal> refused = new ArrayList<>();
     private final ObservationLines lines;
     private final UnknownKeys unknown;
+    private boolean isRead;
     private int fedLines;
     private int skippedLines;
 
@@ -31,16 +34,22 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public Submission read() {
-        batch.reserve(Math.min(bytes.length / SHORT_LINE_BYTES, ObservationFormat.MAX_PER_REQUEST));
-        lines.feed(bytes, 0, bytes.length);
-        lines.finish();
+        if (!isRead) {
+            isRead = true;
+            batch.reserve(Math.min(bytes.length / SHORT_LINE_BYTES, ObservationFormat.MAX_PER_REQUEST));
+            lines.feed(bytes, 0, bytes.length);
+            lines.finish();
+        }
         return new Submission(batch, lineOfRow, refused);
     }
 
     @Override
-    public Skim skim(int mostAreas) {
+    public Skim skim(boolean needsAreas) {
+        if (needsAreas || bytes.length <= SMALL_BYTES) {
+            return Skim.of(read());
+        }
         var skim = new Skim(chosen -> new JsonBody(bytes, unknown).read(chosen));
-        LineEnds.find(bytes, new JsonSkimmer(bytes, skim, mostAreas));
+        LineEnds.find(bytes, new JsonSkimmer(bytes, skim));
         Body.checkCount(skim.size());
         return skim;
     }

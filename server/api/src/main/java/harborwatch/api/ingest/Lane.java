@@ -16,7 +16,7 @@ enum Lane {
 
     // Between these, a body is most likely resent after a timeout.
     private static final long LIVE_FOR_MS = 1_400;
-    static final int OLD_AFTER_S = 3;
+    private static final long OLD_AFTER_MS = 2_200;
 
     private static final int GLANCED_BYTES = 160;
     private static final Pattern TIME = Pattern.compile("\"time\"\\s*:\\s*(\\d{13})");
@@ -25,7 +25,7 @@ enum Lane {
     static Lane byAge(byte[] beginning, long nowMs) {
         Matcher time = TIME.matcher(new String(beginning, 0, Math.min(beginning.length, GLANCED_BYTES), ISO_8859_1));
         long ageMs = time.find() ? nowMs - Long.parseLong(time.group(1)) : 0;
-        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < 1_000 * OLD_AFTER_S ? REPEATS : BACKLOG;
+        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < OLD_AFTER_MS ? REPEATS : BACKLOG;
     }
 
     @SuppressWarnings("EnumOrdinal") // It only tells them apart.

@@ -1,7 +1,10 @@
 package harborwatch.api.ingest;
 
+import harborwatch.model.Cells;
+import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -44,11 +47,25 @@ final class Skim {
     private final BitSet taken = new BitSet(0);
     private final List<Run> runs = new ArrayList<>();
     private Run last = new Run(0, null, 0, 0);
+    private List<Refusal> invalid = List.of();
     private int size;
 
     /** {@code reader} reads the lines with the given numbers, which rise. */
     Skim(Function<int[], Submission> reader) {
         this.reader = reader;
+    }
+
+    /** For lines that have all been read. It knows their areas too. */
+    static Skim of(Submission all) {
+        var skim = new Skim(all::only);
+        Observations rows = all.batch();
+        long[] leaves = Cells.leavesOf(rows);
+        for (int row = 0; row < rows.size(); row++) {
+            skim.add(all.lineOf(row), rows.sensor[row], rows.seq[row], DistressLane.isDistress(rows, row));
+            skim.ids.addArea(Thinning.areaOf(leaves[row]));
+        }
+        skim.invalid = all.refusals();
+        return skim;
     }
 
     /** For each line that is not blank. {@code sensor} is null if only reading the line can tell its id. */
@@ -63,11 +80,6 @@ final class Skim {
         if (hasSignOfDistress) {
             maybeDistress.add(line);
         }
-    }
-
-    /** For noting the lines' areas. It has no ids until {@link #idsLeft}. */
-    ObservationIds ids() {
-        return ids;
     }
 
     int size() {
@@ -152,6 +164,7 @@ final class Skim {
             endLine = run.endLine();
             refusals.add(new Refusal(firstLine, endLine - firstLine, "", Verdict.OVERLOAD, Refusal.NO_TIME));
         }
+        refusals.addAll(invalid);
         return refusals;
     }
 

@@ -6,7 +6,9 @@ import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -53,6 +55,14 @@ final class Submission {
     void keepOnly(IntPredicate isKept) {
         IntStream.range(0, batch.size()).filter(isKept.negate()).forEach(refusedRows::set);
         dropRefused();
+    }
+
+    /** A copy of the rows on these lines. */
+    Submission only(int[] lines) {
+        int[] rows = Arrays.stream(lines)
+                .map(line -> Collections.binarySearch(lineOfRow, line))
+                .toArray();
+        return new Submission(batch.pick(rows), IntArrayList.wrap(lines), List.of());
     }
 
     int lineOf(int row) {

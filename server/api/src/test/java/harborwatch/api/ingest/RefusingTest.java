@@ -2,13 +2,17 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Cells;
 import harborwatch.model.DistressLane;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.model.UnknownKeys;
+import harborwatch.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +83,14 @@ class RefusingTest {
     @Test
     void aLineThatBeginsLikeTheLastKeepsItsOwnId() {
         Skim skim = skim("""
-                {"sensor":"ré","seq":7,"time":1}
-                {"sensor":"ré","seq":70}
-                {"sensor":"ré","seq":71e0}
-                {"seq":70,"sensor":"x"}
-                {"seq":70,"sensor":"ré"}
-                {"sensor":"ré","seq":1,"emergency":"sart"}
-                {"sensor":"ré","seq":2,"emergency":"sart"}
-                {"sensor":"ré","seq":""");
+                {"sensor":"ré","seq":7,%1$s}
+                {"sensor":"ré","seq":70,%1$s}
+                {"sensor":"ré","seq":7e1,%1$s}
+                {"seq":70,"sensor":"x",%1$s}
+                {"seq":70,"sensor":"ré",%1$s}
+                {"sensor":"ré","seq":1,"emergency":"sart",%1$s}
+                {"sensor":"ré","seq":2,"emergency":"sart",%1$s}
+                {"sensor":"ré","seq":""".formatted(REST));
 
         assertThat(skim.maybeAmong(savedId())).containsExactly(2, 3, 5, 8);
         assertThat(skim.maybeDistress()).containsExactly(6, 7);
@@ -125,6 +129,22 @@ class RefusingTest {
     }
 
     @Test
+    void aBodyThatIsReadNamesItsAreasAndKeepsItsInvalidLines() {
+        String body = LINE.formatted(1, "") + "\n{\n" + "{\"sensor\":\"ré\",\"seq\":70," + REST + "}";
+        Skim skim = new JsonBody(body.getBytes(UTF_8), new UnknownKeys()).skim(true);
+
+        assertThat(skim.idsLeft().areas()).containsExactly(Thinning.areaOf(Cells.leafAt(390_000_000, 230_000_000)));
+        Submission repeats = skim.read(skim.maybeAmong(savedId()));
+        repeats.lines().forEach(skim::take);
+
+        assertThat(repeats.lines()).containsExactly(3);
+        assertThat(repeats.batch().seq[0]).isEqualTo(70);
+        assertThat(skim.refuseTheRest())
+                .extracting(Refusal::firstLine, Refusal::reason)
+                .containsExactly(tuple(1, Verdict.OVERLOAD), tuple(2, Verdict.INVALID));
+    }
+
+    @Test
     void aLineThatIsCutAnywhereIsAccountedForOnce() {
         String line = "{\"a\":\"\\\\\",\"b\":1,\"sensor\":\"r\\u00e9\",\"seq\":70}";
         for (int end = 1; end <= line.length(); end++) {
@@ -158,7 +178,7 @@ class RefusingTest {
             int row = batch.add("ais", 1, 0, 0, 0);
             batch.identityText[row] = identity;
             byte[] binary = ByteWriter.bytesOf(out -> ObservationCodec.write(out, batch));
-            assertThat(new BinaryBody(binary).skim(0).maybeDistress()).containsExactly(1);
+            assertThat(new BinaryBody(binary).skim(false).maybeDistress()).containsExactly(1);
             assertThat(DistressLane.isDistress(new BinaryBody(binary).read().batch(), 0))
                     .isTrue();
         }
@@ -185,7 +205,9 @@ class RefusingTest {
     }
 
     private static Skim skim(String body) {
-        return new JsonBody(body.getBytes(UTF_8), new UnknownKeys()).skim(Integer.MAX_VALUE);
+        // A small body would be read.
+        String blankLines = "\n".repeat(40_000);
+        return new JsonBody((body + blankLines).getBytes(UTF_8), new UnknownKeys()).skim(false);
     }
 
     private static ObservationIds savedId() {

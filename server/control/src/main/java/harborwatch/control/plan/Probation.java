@@ -1,6 +1,5 @@
 package harborwatch.control.plan;
 
-import com.google.common.collect.Maps;
 import harborwatch.control.plan.WorkerSpread.Handover;
 import java.util.HashMap;
 import java.util.HashSet;

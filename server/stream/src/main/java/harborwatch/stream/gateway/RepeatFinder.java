@@ -7,14 +7,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLists;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,22 +32,16 @@ final class RepeatFinder {
 
     /** Asking so few costs less than finding out where the reports lie. */
     private static final int FEW_SHARDS = 12;
-    /** Most shards own some of a body that lies in more areas. */
-    private static final int AREAS_A_SHARD = 4;
-    /** A shard that takes longer, and several times as long as most, must not hold up the others' refusals. */
-    private static final long SLOW_MS = 1_500;
+    /** A shard that has not answered must not hold up the others' refusals. */
+    private static final long SILENCE_MEMORY_MS = 30_000;
 
-    private static final int SLOW_OVER_USUAL = 4;
-    private static final long SLOWNESS_MEMORY_MS = 30_000;
-
-    private record Question<T>(ObservationIds ids, CompletableFuture<T> answer) {}
+    private record Question(ObservationIds ids, CompletableFuture<Answered> answer) {}
 
     private final Directory directory;
     private final BiFunction<Integer, ObservationIds, CompletableFuture<Answered>> workers;
     private final LongSupplier monotonicMs;
-    private final Map<Integer, Questions<Answered>> toShard = new ConcurrentHashMap<>();
-    private final Questions<ObservationIds> toAll = new Questions<>(this::askAll);
-    private volatile long slowUntilMs = Long.MIN_VALUE;
+    private final Map<Integer, Questions> toShard = new ConcurrentHashMap<>();
+    private volatile long silentUntilMs = Long.MIN_VALUE;
 
     RepeatFinder(
             Directory directory,
@@ -62,49 +52,28 @@ final class RepeatFinder {
         this.monotonicMs = monotonicMs;
     }
 
-    /** See {@link Router#areasWorthNaming}. */
-    int areasWorthNaming() {
+    /** See {@link Router#needsAreas}. */
+    boolean needsAreas() {
         int shards = directory.shardCount();
         // Spare shards answer at little cost.
         boolean areFew = shards <= 2 * FEW_SHARDS && directory.cells().owners().count() <= FEW_SHARDS;
-        boolean asksAll = areFew && monotonicMs.getAsLong() >= slowUntilMs;
-        for (int shard = 0; asksAll && shard < shards; shard++) {
-            asksAll = directory.leader(shard).node() != Directory.Leader.UNKNOWN.node();
-        }
-        return asksAll ? 0 : AREAS_A_SHARD * shards;
+        return !areFew
+                || monotonicMs.getAsLong() < silentUntilMs
+                || IntStream.range(0, shards)
+                        .anyMatch(shard -> directory.leader(shard).node() == Directory.Leader.UNKNOWN.node());
     }
 
     CompletableFuture<ObservationIds> find(ObservationIds ids) {
-        if (ids.areas().isEmpty() || ids.areas().size() > MOST_AREAS) {
-            return toAll.ask(ids, IntSet.of()).thenApply(ids::among);
-        }
         var areasByShard = new Int2ObjectRBTreeMap<IntSet>();
-        directory.cells().forOwners(ids.areas(), (area, shard) -> add(areasByShard, shard, area));
+        if (ids.areas().isEmpty() || ids.areas().size() > MOST_AREAS) {
+            IntStream.range(0, Math.max(1, directory.shardCount()))
+                    .forEach(shard -> areasByShard.put(shard, IntSet.of()));
+        } else {
+            directory.cells().forOwners(ids.areas(), (area, shard) -> add(areasByShard, shard, area));
+        }
         var search = new Search(ids);
         search.ask(areasByShard);
         return search.result;
-    }
-
-    private CompletableFuture<ObservationIds> askAll(ObservationIds ids) {
-        List<CompletableFuture<Answered>> answers = IntStream.range(0, Math.max(1, directory.shardCount()))
-                .mapToObj(shard -> workers.apply(shard, ids))
-                .toList();
-        long askedAtMs = monotonicMs.getAsLong();
-        var tookMs = LongLists.synchronize(new LongArrayList());
-        return CompletableFuture.allOf(answers.stream()
-                        .map(answer -> answer.whenComplete((_, _) -> tookMs.add(monotonicMs.getAsLong() - askedAtMs)))
-                        .toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> {
-                    long slowestMs = tookMs.getLong(tookMs.size() - 1);
-                    if (slowestMs > SLOW_MS + SLOW_OVER_USUAL * tookMs.getLong(tookMs.size() / 3)) {
-                        slowUntilMs = askedAtMs + SLOWNESS_MEMORY_MS;
-                    }
-                })
-                .thenApply(_ -> {
-                    var found = new ObservationIds();
-                    answers.forEach(answer -> found.addAll(answer.join().found()));
-                    return found;
-                });
     }
 
     private static boolean add(Int2ObjectMap<IntSet> areasByShard, int shard, int area) {
@@ -128,7 +97,7 @@ final class RepeatFinder {
                 areasByShard.forEach((shard, areas) -> areas.forEach(area -> add(asked, shard, area)));
             }
             areasByShard.forEach((shard, areas) -> {
-                var _ = toShard.computeIfAbsent(shard, _ -> new Questions<>(sought -> workers.apply(shard, sought)))
+                var _ = toShard.computeIfAbsent(shard, Questions::new)
                         .ask(ids, areas)
                         .thenAccept(answer -> onAnswer(areas, answer))
                         .exceptionally(failure -> {
@@ -161,21 +130,21 @@ final class RepeatFinder {
         }
     }
 
-    /** Gathers the searches for one shard, or for all. */
-    private final class Questions<T> {
-        private final Function<ObservationIds, CompletableFuture<T>> send;
-        private @Nullable Question<T> next;
+    /** Gathers the searches for one shard. */
+    private final class Questions {
+        private final int shard;
+        private @Nullable Question next;
         private int open;
         private long askedAtMs;
 
-        Questions(Function<ObservationIds, CompletableFuture<T>> send) {
-            this.send = send;
+        Questions(int shard) {
+            this.shard = shard;
         }
 
-        CompletableFuture<T> ask(ObservationIds ids, IntSet areas) {
-            Question<T> question;
+        CompletableFuture<Answered> ask(ObservationIds ids, IntSet areas) {
+            Question question;
             synchronized (this) {
-                question = next == null ? new Question<>(new ObservationIds(), new CompletableFuture<>()) : next;
+                question = next == null ? new Question(new ObservationIds(), new CompletableFuture<>()) : next;
                 if (question.ids.words() + ids.words() > MOST_WORDS
                         || question.ids.areas().size() > 2 * MOST_AREAS) {
                     return CompletableFuture.failedFuture(
@@ -190,7 +159,7 @@ final class RepeatFinder {
         }
 
         private void askIfFree() {
-            Question<T> question;
+            Question question;
             synchronized (this) {
                 question = next;
                 if (question == null || (open > 0 && monotonicMs.getAsLong() - askedAtMs < INTERVAL_MS)) {
@@ -200,9 +169,10 @@ final class RepeatFinder {
                 open++;
                 askedAtMs = monotonicMs.getAsLong();
             }
-            var _ = send.apply(question.ids).whenComplete((answer, failure) -> {
+            var _ = workers.apply(shard, question.ids).whenComplete((answer, failure) -> {
                 synchronized (this) {
                     open--;
+                    silentUntilMs = failure == null ? silentUntilMs : askedAtMs + SILENCE_MEMORY_MS;
                 }
                 askIfFree();
                 var _ = failure == null

@@ -140,9 +140,9 @@ public final class Router {
         return sought.isEmpty() ? CompletableFuture.completedFuture(sought) : repeats.find(sought);
     }
 
-    /** Ids that lie in more areas may as well be sought everywhere. In a small cluster that is so for any, while all its shards answer. */
-    public int areasWorthNaming() {
-        return repeats.areasWorthNaming();
+    /** Whether {@link #savedAmong} should be told where the ids lie. A small cluster may be asked whole, while all its shards answer. */
+    public boolean needsAreas() {
+        return repeats.needsAreas();
     }
 
     public CellMap cells() {

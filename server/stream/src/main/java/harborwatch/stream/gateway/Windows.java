@@ -32,6 +32,9 @@ public final class Windows {
     /** A slower answer leaves too little of the 3 s for publishing, so it opens no window. */
     private static final long SLOWEST_ANSWER_MS = 2_000;
 
+    /** What a sender has given up on comes again within this time, at any node. */
+    private static final long RESENT_WITHIN_MS = 2_000;
+
     private static final long FEW_BYTES = 256 << 10;
     private static final long FORGET_AFTER_MS = 30_000;
 
@@ -51,6 +54,8 @@ public final class Windows {
         double invitedBytes;
 
         long invitedAtMs;
+        long refusedAtMs = Long.MIN_VALUE / 2;
+        long givenUpAtMs = Long.MIN_VALUE / 2;
 
         void onAnswer(double bytes, double moreRefused, long nowMs) {
             long gapMs = Math.min(nowMs - answeredAtMs, DEADLINE_MS);
@@ -99,6 +104,7 @@ public final class Windows {
                 long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
                 window.unanswered.remove(this);
                 window.lastDelayMs = nowMs - givenAtMs;
+                window.refusedAtMs = servedShare < 1 ? nowMs : window.refusedAtMs;
                 window.onAnswer((double) inTime, (double) (bytes - 2 * servedBytes), nowMs);
                 all.onAnswer((double) inTime, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
@@ -162,6 +168,22 @@ public final class Windows {
 
     public synchronized boolean isFlooding(long sender) {
         return nowMs() - windowOf(sender).floodedAtMs <= DEADLINE_MS;
+    }
+
+    /**
+     * For a request that its sender has ended before the answer. That says nothing of the load unless the window that it {@code
+     * waitedIn} has lately had reports refused.
+     */
+    public synchronized void onGivenUp(long sender, long waitedIn) {
+        Window window = windowOf(waitedIn);
+        if (nowMs() - Math.max(window.refusedAtMs, window.floodedAtMs) <= RESENT_WITHIN_MS) {
+            windowOf(sender).givenUpAtMs = nowMs();
+        }
+    }
+
+    /** Whether its old reports have probably been sent before, and used up their time. They look just like a backlog. */
+    public synchronized boolean isResending(long sender) {
+        return nowMs() - windowOf(sender).givenUpAtMs <= RESENT_WITHIN_MS;
     }
 
     /** Counts a shed body, if there is a fair chance that it would be saved later: no more may come again than is being served. */

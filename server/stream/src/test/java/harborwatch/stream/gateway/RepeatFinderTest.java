@@ -83,9 +83,9 @@ class RepeatFinderTest {
     }
 
     @Test
-    void idsOfWhichOneMayLieAnywhereAreSoughtEverywhere() {
-        ObservationIds ids = idAt(1, HERE);
-        ids.addAnywhere();
+    void idsThatNameNoAreaAreSoughtEverywhere() {
+        var ids = new ObservationIds();
+        ids.add("radar", 1);
         var _ = router.savedAmong(ids);
 
         assertThat(sent).hasSize(SHARDS);
@@ -99,8 +99,8 @@ class RepeatFinderTest {
                 (_, message) -> sent.add((Submit) message),
                 () -> nowMs * 1_000_000,
                 0);
-        assertThat(router.areasWorthNaming()).isPositive();
-        assertThat(small.areasWorthNaming()).isZero();
+        assertThat(router.needsAreas()).isTrue();
+        assertThat(small.needsAreas()).isFalse();
         var ids = new ObservationIds();
         ids.add("radar", 1);
 
@@ -112,7 +112,7 @@ class RepeatFinderTest {
         small.poll();
 
         assertThat(saved).isCompletedExceptionally();
-        assertThat(small.areasWorthNaming()).isPositive();
+        assertThat(small.needsAreas()).isTrue();
     }
 
     private void answer(Submit question, boolean hasThem, int... otherOwners) {

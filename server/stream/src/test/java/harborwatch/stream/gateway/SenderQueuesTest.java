@@ -291,6 +291,22 @@ class SenderQueuesTest {
         assertThat(sender.waitsMs).allMatch(ms -> ms < 250);
     }
 
+    @Test
+    void aSenderThatGivesUpCountsAsResendingOnlyInAShortageAndForTwoSeconds() {
+        var windows = new Windows(FIXED_BYTES, awake::nowMs);
+        windows.take(1, BODY_BYTES).onAnswer(1);
+        windows.onGivenUp(0, 1);
+        assertThat(windows.isResending(0)).as("as in a takeover").isFalse();
+
+        windows.take(1, BODY_BYTES).onAnswer(0.5);
+        windows.onGivenUp(0, 1);
+        run(1_900);
+        assertThat(windows.isResending(0)).isTrue();
+        assertThat(windows.isResending(2)).isFalse();
+        run(200);
+        assertThat(windows.isResending(0)).isFalse();
+    }
+
     private Sender sender(int bodiesASecond) {
         var sender = new Sender();
         sender.bodiesASecond = bodiesASecond;

@@ -286,7 +286,14 @@ public final class Load implements Callable<Integer> {
             drain(accounts);
             HostCpu host = HostCpu.read(nodes.cores()).since(hostBefore);
             double foreignS = Math.max(0, host.busyS() - (usage.cpuSeconds() - nodesBeforeS));
-            return new Costs(usage, ownCores, siteMbitPerS, host.stolenS(), foreignS, sensors.unansweredAttempts.sum(), sensors.unsentAttempts.sum());
+            return new Costs(
+                    usage,
+                    ownCores,
+                    siteMbitPerS,
+                    host.stolenS(),
+                    foreignS,
+                    sensors.unansweredAttempts.sum(),
+                    sensors.unsentAttempts.sum());
         }
     }
 
