@@ -12,6 +12,7 @@ import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
 import harborwatch.stream.shard.ShardReport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class CellMover {
     /** For so long a new node is still compiling. */
     private static final long NEW_FOR_MS = 120_000;
 
+    /** By then a new worker has read its tracks, and the senders have resent what they held back. */
+    private static final long TAKEOVER_LASTS_MS = 8_000;
+
     private final Workers workers;
     private final Supplier<Health> health;
     private final Balancer balancer = new Balancer();
@@ -41,6 +45,8 @@ final class CellMover {
     private final Queue<Move> declined = new ConcurrentLinkedQueue<>();
     private final Map<Integer, ShardReport> newest = new TreeMap<>();
     private final Map<Move, Long> startedAtMs = new LinkedHashMap<>();
+    private final Map<Integer, Long> takenOverAtMs = new HashMap<>();
+
     private CellMap cells;
     private long plannedAtMs;
 
@@ -49,13 +55,15 @@ final class CellMover {
         this.health = health;
         this.cells = cells;
         plannedAtMs = nowMs;
+        // Any of them may have been lost with the controller's last leader.
+        cells.owners().forEach(shard -> takenOverAtMs.put(shard, nowMs));
     }
 
     /** Returns the cell map as now known. */
     CellMap step(Topology topology, Placer.Policy policy, long nowMs) {
-        workers.takeReports().forEach(this::take);
+        workers.takeReports().forEach(report -> take(report, nowMs));
         for (ShardReport report; (report = answers.poll()) != null; ) {
-            take(report);
+            take(report, nowMs);
         }
         for (Move move; (move = declined.poll()) != null; ) {
             startedAtMs.remove(move);
@@ -79,6 +87,8 @@ final class CellMover {
             List<ShardReport> current = newest.values().stream()
                     .filter(report -> led.contains(report.shard()))
                     .toList();
+            takenOverAtMs.values().removeIf(atMs -> nowMs - atMs >= TAKEOVER_LASTS_MS);
+            balancer.setTakenOver(Set.copyOf(takenOverAtMs.keySet()));
             pack(topology, policy, now);
             balancer.setSpares(spares(topology), nowMs);
             balancer.plan(
@@ -108,8 +118,11 @@ final class CellMover {
     }
 
     /** One that was overtaken may claim cells that its shard has since given away. */
-    private void take(ShardReport report) {
+    private void take(ShardReport report, long nowMs) {
         ShardReport last = newest.get(report.shard());
+        if (last != null && last.epoch() != report.epoch()) {
+            takenOverAtMs.put(report.shard(), nowMs);
+        }
         if (last == null
                 || last.epoch() != report.epoch()
                 || last.position().sequence() <= report.position().sequence()) {

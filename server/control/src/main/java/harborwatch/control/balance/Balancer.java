@@ -60,11 +60,17 @@ public final class Balancer {
     private Set<Integer> newcomers = Set.of();
     private final Map<Integer, Long> fillsUntilMs = new HashMap<>();
     private Set<Integer> spares = Set.of();
+    private Set<Integer> takenOver = Set.of();
     private long movedAtMs;
 
     /** Names the shards whose nodes have just joined the cluster, and have yet to show their speed. */
     public void setNewcomers(Set<Integer> shards) {
         newcomers = shards;
+    }
+
+    /** Names the shards whose new workers still have a backlog. Their load says nothing yet, and a move would only add to it. */
+    public void setTakenOver(Set<Integer> shards) {
+        takenOver = shards;
     }
 
     /** Names the shards that are to have no cells; see {@link Packing}. */
@@ -100,7 +106,7 @@ public final class Balancer {
                 }
             }
         }
-        var free = new HashSet<>(workers);
+        var free = new HashSet<>(Sets.difference(workers, takenOver));
         CellMap expected = cells;
         for (Move move : underWay) {
             expected = expected.assign(move.cells(), move.to());

@@ -39,14 +39,18 @@ public final class Probation {
     /** The nodes that are to get no workers now. */
     public Set<Integer> review(Health health, long nowMs) {
         reviewedAtMs = nowMs;
+        // The controller's last leader may have been lost with some workers, before others have noticed that it is
+        // down.
+        boolean isFirst = leaders.isEmpty();
         health.reports().forEach((group, report) -> {
             Integer before = leaders.put(group, report.leader());
             if (group >= 0 && before != null && before != report.leader()) {
                 impose(before, nowMs);
                 if (loadedGroups.contains(group)) {
-                    survivors = Set.copyOf(health.upForMs().keySet());
-                    takenOverAtMs = nowMs;
+                    noteTakeover(health);
                 }
+            } else if (isFirst && report.load() > 0) {
+                noteTakeover(health);
             }
             var _ = report.load() > 0 ? loadedGroups.add(group) : loadedGroups.remove(group);
         });
@@ -81,6 +85,11 @@ public final class Probation {
                 onTrialSinceMs.put(handover.to(), reviewedAtMs);
             }
         }
+    }
+
+    private void noteTakeover(Health health) {
+        survivors = Set.copyOf(health.upForMs().keySet());
+        takenOverAtMs = reviewedAtMs;
     }
 
     private void impose(int node, long nowMs) {

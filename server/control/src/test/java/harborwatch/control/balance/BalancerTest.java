@@ -116,6 +116,15 @@ class BalancerTest {
                 .allMatch(move -> move.to() % 2 == 1);
     }
 
+    @Test
+    void shardsThatHaveJustBeenTakenOverNeitherGiveNorGetCells() {
+        balancer.setTakenOver(Set.of(0, 2));
+        assertThat(run(new SplittableRandom(1), 15, 2_000_000, 0.5))
+                .isNotEmpty()
+                .noneMatch(move ->
+                        Set.of(0, 2).contains(move.from()) || Set.of(0, 2).contains(move.to()));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void aSmallClusterSplitsOnlyItsHotCellsAndJoinsThemAgain(long seed) {

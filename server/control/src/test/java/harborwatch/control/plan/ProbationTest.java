@@ -91,6 +91,20 @@ final class ProbationTest {
         assertThat(cluster.workersOn(1)).isEqualTo(3);
     }
 
+    @Test
+    void soTheyDoIfTheControllersLeaderWasLostToo() {
+        cluster.load = 50_000;
+        cluster.settle();
+        cluster.leaders.replaceAll((_, leader) -> leader == 3 ? 1 : leader);
+        cluster.down.add(3);
+        for (round(); nowMs < 5_000; round()) {
+            assertThat(cluster.workersOn(1)).isEqualTo(4);
+        }
+
+        round();
+        assertThat(cluster.workersOn(1)).isEqualTo(3);
+    }
+
     private void restartUnderLoad() {
         cluster.load = 50_000;
         cluster.down.add(3);
