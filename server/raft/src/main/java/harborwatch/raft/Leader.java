@@ -134,23 +134,42 @@ final class Leader implements Role {
         if (resigned && isDoneHandingOver()) {
             return Raft.NEVER;
         }
-        // Any one follower of up to three voters makes a majority with this replica. If it is sent only what is on
-        // this disk, it commits by storing, and needs no second message. That is worth the wait for a quick disk.
-        boolean oneIsEnough = log.majority() == 2 && !log.voters().isJoint() && log.areMembersCommitted();
-        long quickUntilMs = raft.writer.quickUntilMs(raft.nowMs);
-        boolean holdsBack = oneIsEnough && !resigned && raft.nowMs < quickUntilMs && !isAllDurable();
-        long sendable = holdsBack ? log.durableIndex() : log.end().index();
-        long dueMs = resigned ? handOverByMs : holdsBack ? quickUntilMs : Raft.NEVER;
+        // A follower that is sent only what lacks one copy of a majority commits by storing it, and needs no second
+        // message. That is worth the wait for a quick disk here and, among five voters, for a partner's.
+        Replication partner = log.majority() == 3 ? quickestFollower() : null;
+        long dueMs = partner == null ? Raft.NEVER : partner.poll(log.end().index(), -1);
+        boolean oneIsEnough =
+                (log.majority() == 2 || partner != null) && !log.voters().isJoint() && log.areMembersCommitted();
+        long lacksOne = Math.min(log.durableIndex(), partner == null ? Long.MAX_VALUE : partner.stored());
+        long quickUntilMs =
+                Math.min(raft.writer.quickUntilMs(raft.nowMs), partner == null ? Raft.NEVER : partner.quickUntilMs());
+        boolean holdsBack = oneIsEnough
+                && !resigned
+                && raft.nowMs < quickUntilMs
+                && lacksOne < log.end().index();
+        long sendable = holdsBack ? lacksOne : log.end().index();
+        dueMs = Math.min(dueMs, resigned ? handOverByMs : holdsBack ? quickUntilMs : Raft.NEVER);
         for (Replication follower : followers) {
-            // A learner cannot stand, so its log must never be the one that an election would need.
-            long followerDueMs = follower.isVoter()
-                    ? follower.poll(sendable, oneIsEnough ? log.durableIndex() : -1)
-                    : follower.poll(log.commitIndex(), -1);
-            dueMs = Math.min(dueMs, followerDueMs);
+            if (!follower.isVoter()) {
+                // A learner cannot stand, so its log must never be the one that an election would need.
+                dueMs = Math.min(dueMs, follower.poll(log.commitIndex(), -1));
+            } else if (!follower.equals(partner)) {
+                dueMs = Math.min(dueMs, follower.poll(sendable, oneIsEnough ? lacksOne : -1));
+            }
         }
         return !resigned && awaitedWrite > log.durableIndex()
                 ? Math.min(dueMs, awaitedSinceMs + Writer.STALL_MS)
                 : dueMs;
+    }
+
+    private @Nullable Replication quickestFollower() {
+        Replication best = null;
+        for (Replication follower : followers) {
+            if (follower.isVoter() && follower.isQuick() && (best == null || follower.usualMs() < best.usualMs())) {
+                best = follower;
+            }
+        }
+        return best;
     }
 
     private boolean isAllDurable() {

@@ -22,6 +22,11 @@ final class Replication {
     private static final long LEAST_IDLE_MS = 110;
 
     private static final long ASK_IF_UNANSWERED_MS = 300;
+    /** As a follower in the leader's site confirms an entry. */
+    private static final long QUICK_AS_A_RULE_MS = 8;
+
+    private static final long QUICK_NOW_MS = 16;
+
     private static final long PROMPT_MS = 500;
     private static final long STALLED_AFTER_SILENCES = 5;
     private static final long CAUGHT_UP_ENTRIES = 8;
@@ -53,6 +58,7 @@ final class Replication {
     private long heartbeatAtMs;
     private long heardMs;
     private long advancedMs;
+    private double usualMs = QUICK_AS_A_RULE_MS;
     private long toldCommit = -1;
     private long stored = -1;
     private Message.@Nullable Ack lastAck;
@@ -86,6 +92,7 @@ final class Replication {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastIndex <= stored) {
             Sent sent = unconfirmed.removeFirst();
             unconfirmedBytes -= sent.bytes;
+            usualMs += ((double) Math.min(raft.nowMs - sent.atMs, QUICK_NOW_MS) - usualMs) / 8;
             raft.effects.onAppended(node, raft.nowMs - sent.atMs);
         }
         if (ack.matched() >= nextIndex - 1) {
@@ -263,6 +270,29 @@ final class Replication {
 
     long stalledForMs() {
         return raft.nowMs - advancedMs;
+    }
+
+    /** From sending an entry until it is confirmed. A long time counts for little, so that a pause is soon forgotten. */
+    double usualMs() {
+        return usualMs;
+    }
+
+    /** Whether it is quick as a rule, and has been so with all that it was sent. */
+    boolean isQuick() {
+        return !probing
+                && usualMs < QUICK_AS_A_RULE_MS
+                && (unconfirmed.isEmpty() || raft.nowMs < unconfirmed.getFirst().atMs + QUICK_NOW_MS);
+    }
+
+    /** After a {@link #poll}: until when it may be expected to confirm the whole log. */
+    long quickUntilMs() {
+        if (probing || nextIndex <= log.end().index()) {
+            return raft.nowMs;
+        }
+        if (unconfirmed.isEmpty()) {
+            return stored == log.end().index() ? Raft.NEVER : raft.nowMs;
+        }
+        return unconfirmed.getFirst().atMs + QUICK_NOW_MS;
     }
 
     boolean isStreaming() {

@@ -226,6 +226,49 @@ class CalmLogTest {
     }
 
     @Test
+    void ofFiveReplicasThoseInOtherSitesCommitAsTheyStoreAndNeedNoSecondMessage() {
+        RaftSimulation log = inThreeSites();
+        long sentBefore = log.network.sent;
+
+        for (int entry = 0; entry < 100; entry++) {
+            long index = commitIndexOf(log.server(1)) + 1;
+            propose(log.server(1));
+            log.scheduler.runFor(35);
+            assertThat(log.servers.subList(2, 5)).allMatch(far -> commitIndexOf(far) == index);
+            log.scheduler.runFor(30);
+        }
+
+        // Four appends and their answers, and the news of the commit for the leader's neighbour.
+        assertThat(log.network.sent - sentBefore).isEqualTo(900);
+    }
+
+    @Test
+    void aLeadersNeighbourThatFreezesHoldsUpOneEntryForAMoment() {
+        RaftSimulation log = inThreeSites();
+        log.server(2).pause();
+
+        for (int withinMs : new int[] {57, 41, 41}) {
+            long index = commitIndexOf(log.server(1)) + 1;
+            propose(log.server(1));
+            assertThat(log.runUntil(() -> commitIndexOf(log.server(1)) == index, withinMs))
+                    .isTrue();
+        }
+    }
+
+    /** Nodes 1 and 2 are one site, 3 and 4 another, and 5 the third. A round trip between two takes 30 ms more. */
+    private static RaftSimulation inThreeSites() {
+        RaftSimulation log = RaftSimulation.calm(1, 5);
+        log.network.distanceMs = (from, to) -> (from - 1) / 2 == (to - 1) / 2 ? 0 : 15;
+        write(log, 30);
+        log.scheduler.runFor(60);
+        return log;
+    }
+
+    private static long commitIndexOf(Server server) {
+        return Objects.requireNonNull(server.status()).commitIndex();
+    }
+
+    @Test
     void aRebootBesideADeadPeerWaitsForTheOperatorsWord() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         log.server(1).cutPower();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
 
 /** Links that keep their order while all is well. They can be cut, or hold their messages, in one direction at a time. */
 final class Network {
@@ -17,6 +18,8 @@ final class Network {
     long sent;
     long sentBytes;
     int bytesPerMs = Integer.MAX_VALUE;
+    /** Added to the time from one node to another. */
+    IntBinaryOperator distanceMs = (_, _) -> 0;
 
     private final Scheduler scheduler;
     private final SplittableRandom random;
@@ -57,7 +60,7 @@ final class Network {
         int lane = bulk ? 1 : 0;
         lanes[lane] = Math.max(lanes[lane], scheduler.nowMs() + random.nextInt(1, slowestMs * (1 + lane)));
         lanes[lane] += bulkBytes / bytesPerMs;
-        scheduler.after(lanes[lane] - scheduler.nowMs(), arrival);
+        scheduler.after(lanes[lane] - scheduler.nowMs() + distanceMs.applyAsInt(from, to), arrival);
     }
 
     /** Whether a large message is part way across a narrow link. */

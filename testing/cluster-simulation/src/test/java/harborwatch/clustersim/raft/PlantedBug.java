@@ -63,11 +63,13 @@ enum PlantedBug {
             6),
     VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 23),
     COMMITS_BY_STORING_WHAT_THE_LEADER_HAS_NOT(
+            "Leader", "oneIsEnough ? lacksOne", "oneIsEnough ? log.end().index()", Rule.LEADER_COMPLETENESS, 3),
+    COUNTS_ITS_PARTNER_TWICE(
             "Leader",
-            "oneIsEnough ? log.durableIndex()",
-            "oneIsEnough ? log.end().index()",
+            "partner.poll(log.end().index(), -1)",
+            "partner.poll(log.end().index(), log.end().index())",
             Rule.LEADER_COMPLETENESS,
-            3),
+            1),
     COUNTS_A_TRUNCATED_WRITE("Follower", "raft.writer.onTruncated(entry.index());", "", Rule.LOG_MATCHING, 125),
     TRUSTS_ANY_DISK("VoteGate", "mark == null ? null : mark.progress()", "Progress.NONE", Rule.LEADER_COMPLETENESS, 2),
     /** As the vote gate of 0.5.0 does. */
