@@ -18,6 +18,10 @@ public final class Starvation {
     private static final double PRESSED_FROM = 1.5;
 
     private static final int REVIEWS_TO_STARVE = 3;
+    // Workers that begin on one beat wait for each other. A wait that a task has shown to be harmless stays so for a
+    // while.
+    private static final long HARMLESS_FOR_MS = 4_000;
+    private static final double HARMLESS_GROWTH = 1.5;
     private static final long PRESSED_FOR_MS = 2_000;
     private static final long RECOVERED_AFTER_MS = 10_000;
 
@@ -44,6 +48,8 @@ public final class Starvation {
     private long waitedMs;
     private long usedMs;
     private int starvedReviews;
+    private double harmlessWaiting;
+    private long harmlessUntilMs = Long.MIN_VALUE;
     private long pressedAtMs = Long.MIN_VALUE / 2;
     private State state = State.FED;
 
@@ -63,8 +69,9 @@ public final class Starvation {
         long used = gauges.usedMs.getAsLong();
         double elapsedMs = (double) Math.max(1, nowMs - reviewedAtMs);
         double usedShare = (double) (used - usedMs) / elapsedMs;
-        boolean isSuspect =
-                (double) (waited - waitedMs) / elapsedMs >= SUSPECT_IF_WAITING && usedShare < BUSY_BY_ITSELF;
+        double waiting = (double) (waited - waitedMs) / elapsedMs;
+        boolean isHarmless = nowMs < harmlessUntilMs && waiting < HARMLESS_GROWTH * harmlessWaiting;
+        boolean isSuspect = waiting >= SUSPECT_IF_WAITING && usedShare < BUSY_BY_ITSELF && !isHarmless;
         reviewedAtMs = nowMs;
         waitedMs = waited;
         usedMs = used;
@@ -73,6 +80,10 @@ public final class Starvation {
         double slowdown = mayStarve || isAnotherStarved ? slowdown(usedShare) : 0;
         starvedReviews = mayStarve && slowdown >= STARVED_FROM ? starvedReviews + 1 : 0;
         pressedAtMs = slowdown >= PRESSED_FROM ? nowMs : pressedAtMs;
+        if (isSuspect && nowMs - pressedAtMs >= PRESSED_FOR_MS) {
+            harmlessWaiting = waiting;
+            harmlessUntilMs = nowMs + HARMLESS_FOR_MS;
+        }
         if (starvedReviews >= REVIEWS_TO_STARVE
                 || (state == State.STARVED && nowMs - pressedAtMs < RECOVERED_AFTER_MS)) {
             state = State.STARVED;

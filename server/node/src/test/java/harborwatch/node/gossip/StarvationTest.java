@@ -41,6 +41,15 @@ final class StarvationTest {
         assertThat(pass(10_000, 0.6, 0.3)).isEqualTo(State.FED);
     }
 
+    @Test
+    void aHarmlessWaitIsSeldomLookedIntoButALongerOneAtOnce() {
+        assertThat(pass(21_000, 0.3, 0.3)).isEqualTo(State.FED);
+        assertThat(timedTasks).isEqualTo(6);
+
+        stretch = 6;
+        assertThat(pass(750, 0.6, 0.3)).isEqualTo(State.STARVED);
+    }
+
     private State pass(long lengthMs, double waitingShare, double usedShare) {
         State state = State.FED;
         for (long ms = 0; ms < lengthMs; ms += Starvation.REVIEW_EVERY_MS) {
