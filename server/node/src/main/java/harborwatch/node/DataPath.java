@@ -10,6 +10,7 @@ import harborwatch.model.AwakeTime;
 import harborwatch.model.SpareTime;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.node.hosting.Forwarder;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.StreamNetwork;
 import harborwatch.picture.Picture;
@@ -62,12 +63,13 @@ record DataPath(
             Registry registry,
             Supplier<Set<Integer>> members,
             HostedShards shards,
+            Forwarder forwarder,
             NameDirectory names,
             Editions rules)
             throws IOException {
         Directory directory = gossip.directory();
         long firstRequestId = new SecureRandom().nextLong(1L << 60);
-        var network = new StreamNetwork(peers, shards, gossip, System::nanoTime, firstRequestId);
+        var network = new StreamNetwork(peers, shards, gossip, forwarder, System::nanoTime, firstRequestId);
         Router router = network.router();
         var context = new PictureContext(
                 shards,

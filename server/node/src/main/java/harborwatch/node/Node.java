@@ -20,6 +20,7 @@ import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Starvation;
 import harborwatch.node.gossip.Witness;
+import harborwatch.node.hosting.Forwarder;
 import harborwatch.node.hosting.HeapBudget;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.Hosting;
@@ -55,6 +56,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -170,6 +172,7 @@ public final class Node implements Closeable {
                 controller,
                 () -> copy.get().topology().members().keySet(),
                 shards,
+                forwarder(),
                 names,
                 new Editions(copy, names, clock));
         var workers = new RemoteWorkers(peers, gossip.directory(), shards);
@@ -317,6 +320,14 @@ public final class Node implements Closeable {
                 onFatal.accept(new IllegalStateException("the replica of group " + group + " failed", failure));
             }
         });
+    }
+
+    private Forwarder forwarder() {
+        ObjLongConsumer<Runnable> timer = timers.once("forwarder");
+        return new Forwarder(
+                config.tuning().tickMs(),
+                gossip.clock(),
+                (task, delayMs) -> timer.accept(() -> links.inOneBurst(task), delayMs));
     }
 
     private void startTimers(RemoteWorkers workers) {

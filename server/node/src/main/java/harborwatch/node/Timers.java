@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /** A node's periodic tasks. Each has its own thread, so that one which waits for a disk delays no other. */
 final class Timers implements AutoCloseable {
@@ -33,21 +34,29 @@ final class Timers implements AutoCloseable {
 
     /** The interval is asked for after each run. */
     void every(LongSupplier intervalMs, String name, Runnable task) {
-        repeat(thread(name), intervalMs, task);
+        repeat(once(name), intervalMs, task);
     }
 
     /** Returns a call for any thread, after which the task starts within the delay. Calls meanwhile share that run. */
     Runnable onDemand(long delayMs, String name, Runnable task) {
-        ScheduledExecutorService thread = thread(name);
+        ObjLongConsumer<Runnable> timer = once(name);
         var isDue = new AtomicBoolean();
         Runnable whenDue = () -> {
             isDue.set(false);
-            run(task);
+            task.run();
         };
         return () -> {
             if (!isDue.get() && isDue.compareAndSet(false, true)) {
-                var _ = thread.schedule(whenDue, delayMs, TimeUnit.MILLISECONDS);
+                timer.accept(whenDue, delayMs);
             }
+        };
+    }
+
+    /** Returns a call for any thread, which has a task run after so many milliseconds. */
+    ObjLongConsumer<Runnable> once(String name) {
+        ScheduledExecutorService thread = thread(name);
+        return (task, delayMs) -> {
+            var _ = thread.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
         };
     }
 
@@ -65,12 +74,12 @@ final class Timers implements AutoCloseable {
         return thread;
     }
 
-    private void repeat(ScheduledExecutorService thread, LongSupplier intervalMs, Runnable task) {
+    private static void repeat(ObjLongConsumer<Runnable> timer, LongSupplier intervalMs, Runnable task) {
         Runnable round = () -> {
-            run(task);
-            repeat(thread, intervalMs, task);
+            task.run();
+            repeat(timer, intervalMs, task);
         };
-        var _ = thread.schedule(round, intervalMs.getAsLong(), TimeUnit.MILLISECONDS);
+        timer.accept(round, intervalMs.getAsLong());
     }
 
     private void run(Runnable task) {

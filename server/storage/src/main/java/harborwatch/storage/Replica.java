@@ -42,7 +42,11 @@ public final class Replica<M extends LogMachine> implements LogReader {
             requestStop();
             services.listener().onFatal(group, failure);
         });
-        Delivery delivery = new Delivery(thread, folder.store(), services.stateBuffer(), services.driver()::inOneBurst);
+        Delivery delivery = new Delivery(
+                thread,
+                folder.store(),
+                services.stateBuffer(),
+                services.driver().links()::inOneBurst);
         checkpoint.ifPresent(saved -> {
             var _ = delivery.restore(saved, () -> {});
         });

@@ -3,12 +3,14 @@ package harborwatch.node.hosting;
 import com.google.common.collect.Maps;
 import harborwatch.node.gossip.ClusterClock;
 import harborwatch.node.gossip.Gossip;
+import harborwatch.stream.cluster.Directory;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.message.Network;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,13 +24,23 @@ public final class StreamNetwork implements Network {
     private final Peers peers;
     private final HostedShards shards;
     private final ClusterClock clock;
+    private final Directory directory;
+    private final Forwarder forwarder;
     private final Router router;
 
-    public StreamNetwork(Peers peers, HostedShards shards, Gossip gossip, LongSupplier nanoTime, long firstRequestId) {
+    public StreamNetwork(
+            Peers peers,
+            HostedShards shards,
+            Gossip gossip,
+            Forwarder forwarder,
+            LongSupplier nanoTime,
+            long firstRequestId) {
         this.peers = peers;
         this.shards = shards;
         clock = gossip.clock();
-        router = new Router(peers.self(), gossip.directory(), this, nanoTime, firstRequestId);
+        directory = gossip.directory();
+        this.forwarder = forwarder;
+        router = new Router(peers.self(), directory, this, nanoTime, firstRequestId);
         CHANNELS.values().forEach(channel -> peers.listen(channel, (_, bytes) -> deliver(MessageCodec.decode(bytes))));
     }
 
@@ -43,11 +55,19 @@ public final class StreamNetwork implements Network {
             return;
         }
         String channel = Objects.requireNonNull(CHANNELS.get(message.lane()));
+        ByteBuffer bytes = MessageCodec.encode(message);
         if (message instanceof Message.Ghosts) {
-            peers.offer(node, channel, MessageCodec.encode(message));
+            peers.offer(node, channel, bytes);
+        } else if (message.lane() == Lane.FORWARD && message instanceof Message.ToShard toShard && isNear(node)) {
+            forwarder.forward(toShard.shard(), bytes.remaining(), () -> peers.send(node, channel, bytes));
         } else {
-            peers.send(node, channel, MessageCodec.encode(message));
+            peers.send(node, channel, bytes);
         }
+    }
+
+    /** Reports for another site would miss their beat. */
+    private boolean isNear(int node) {
+        return directory.siteOf(node).equals(directory.siteOf(peers.self()));
     }
 
     @Override

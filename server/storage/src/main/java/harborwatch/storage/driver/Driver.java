@@ -64,6 +64,10 @@ public final class Driver implements AutoCloseable {
         node.forget(group);
     }
 
+    public LogLinks links() {
+        return links;
+    }
+
     /** May block. */
     public void measureRoom() {
         node.setRoom(room.level());
@@ -75,12 +79,6 @@ public final class Driver implements AutoCloseable {
 
     public void onDiskTrouble() {
         node.onDiskTrouble();
-    }
-
-    public void inOneBurst(Runnable sender) {
-        try (var _ = links.burst()) {
-            sender.run();
-        }
     }
 
     void send(int to, int group, Message message) {

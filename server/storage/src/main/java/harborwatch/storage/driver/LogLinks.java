@@ -16,6 +16,12 @@ public interface LogLinks extends Peers {
 
     Burst burst();
 
+    default void inOneBurst(Runnable sender) {
+        try (var _ = burst()) {
+            sender.run();
+        }
+    }
+
     /** Sends the parts as one message, without joining them first. */
     void send(int node, String channel, List<ByteBuffer> parts);
 
