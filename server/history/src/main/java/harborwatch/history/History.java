@@ -114,7 +114,12 @@ public final class History implements AutoCloseable {
     /** {@code background} runs, in order, what would hold up the replica's thread. */
     public ShardHistory open(int shard, KeyValueStore store, Executor background) {
         var history = new ShardHistory(
-                shard, store, this::cutsFor, (own, beganAt) -> withWipe(shard, own, beganAt), background);
+                shard,
+                store,
+                this::cutsFor,
+                (own, beganAt) -> withWipe(shard, own, beganAt),
+                directory.level(),
+                background);
         hosted.put(shard, history);
         return history;
     }

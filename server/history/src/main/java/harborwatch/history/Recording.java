@@ -5,7 +5,6 @@ import harborwatch.stream.commit.Backlog;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Turns;
-import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
@@ -13,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recording {
     private static final Duration COMMIT_WAIT = Duration.ofMillis(300);
-
-    private static final int TURNS_A_SUMMARY = 3;
 
     /** Beyond this, as in a replay, the replica's thread waits. */
     private static final int MAX_RUNS_WAITING = 32;
@@ -39,14 +37,14 @@ final class Recording {
     private final AtomicInteger runsWaiting = new AtomicInteger();
     private volatile @Nullable Throwable failure;
 
-    /** Empty while a checkpoint has it, and once a full heap has needed its room. */
-    private volatile SoftReference<@Nullable ByteWriter> spareState = new SoftReference<>(null);
-
     // The replica's thread changes these.
     private final Turns turns = new Turns(0.5);
     private final Object arrivals = new Object();
     private long sequence;
     private long logTime;
+    /** Standbys store a minute only once a summary has shown it to be final. */
+    private boolean owesAFinalMinute;
+
     private @Nullable Consumer<Summary> standbys;
 
     Recording(OpenMinutes open, Object lock, Executor background) {
@@ -75,6 +73,7 @@ final class Recording {
         boolean stepsBack = commit.logTime() < logTime;
         Consumer<Summary> summaries = standbys;
         logTime = commit.logTime();
+        owesAFinalMinute |= endsMinute;
         steps.add(() -> unrecorded.add(commit));
         synchronized (arrivals) {
             sequence = commit.position().sequence();
@@ -86,7 +85,8 @@ final class Recording {
             runSteps();
         } else if (summaries != null && (endsTurn || endsMinute)) {
             steps.add(unrecorded::flush);
-            if (endsTurn && turns.completesSummary(TURNS_A_SUMMARY)) {
+            if (endsTurn && turns.completesSummary(Summary.Kind.TRAILS, owesAFinalMinute)) {
+                owesAFinalMinute = false;
                 steps.add(() -> summaries.accept(open.takeSummary()));
             }
             runStepsSoon();
@@ -102,19 +102,30 @@ final class Recording {
         runSteps();
     }
 
-    /** Writes the open minutes as of the commits so far, on any thread. */
-    Consumer<ByteWriter> capture() {
-        ByteWriter state = Objects.requireNonNullElseGet(spareState.get(), ByteWriter::new);
-        spareState.clear();
+    /** Writes the open minutes as of the commits so far, on any thread. They may be followed by a section of commits to record. */
+    Consumer<ByteWriter> capture(boolean withCommits) {
+        // As a rule the checkpoint's own buffer. If later steps cannot wait for that, it is one for the meantime.
+        var target = new AtomicReference<ByteWriter>();
         steps.add(() -> {
-            unrecorded.flush();
-            state.clear();
+            target.compareAndSet(null, new ByteWriter());
+            ByteWriter state = Objects.requireNonNull(target.get());
+            if (!withCommits) {
+                unrecorded.flush();
+            }
+
             open.write(state);
+            if (withCommits) {
+                int section = state.beginSection();
+                unrecorded.captureUnapplied().accept(state);
+                state.endSection(section);
+            }
         });
         return out -> {
+            ByteWriter earlier = target.compareAndExchange(null, out);
             runSteps();
-            out.putBytes(state.view());
-            spareState = new SoftReference<>(state);
+            if (earlier != null) {
+                out.putBytes(earlier.view());
+            }
         };
     }
 

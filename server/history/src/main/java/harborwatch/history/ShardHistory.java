@@ -11,6 +11,9 @@ import harborwatch.history.observations.ObservationStore;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
+import harborwatch.stream.cluster.ClusterLevel;
+import harborwatch.stream.commit.Backlog;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.log.KeyValueStore;
@@ -33,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * as the watermark passes them. Readers on other threads hold {@link #lock} for one track at a time.
  */
 public final class ShardHistory implements CommitListener {
-    private static final int VERSION = 6;
+    /** From level 4, the open minutes are followed by the commits that they have yet to take. */
+    private static final int VERSION = 7;
+
+    private static final int VERSION_WITHOUT_COMMITS = 6;
     /** Writing a minute is spread over this much log time. */
     private static final long WRITING_MS = 10_000;
 
@@ -54,6 +60,7 @@ public final class ShardHistory implements CommitListener {
     final int shard;
     private final Function<Timeline, Budget.Cuts> budget;
     private final EarlierLogs earlierLogs;
+    private final ClusterLevel level;
     private final Executor background;
     private volatile Recording recording;
     private volatile Origin origin = Origin.NONE;
@@ -82,6 +89,7 @@ public final class ShardHistory implements CommitListener {
                         new Budget.Cut(oldestEraToKeep.applyAsInt(timeline), List.of(), Long.MAX_VALUE),
                         Optional.empty()),
                 EarlierLogs.NONE,
+                ClusterLevel.unsaved(Levels.OWN),
                 Runnable::run);
         recording.lead(_ -> {});
     }
@@ -91,7 +99,9 @@ public final class ShardHistory implements CommitListener {
             KeyValueStore store,
             Function<Timeline, Budget.Cuts> budget,
             EarlierLogs earlierLogs,
+            ClusterLevel level,
             Executor background) {
+        this.level = level;
         this.earlierLogs = earlierLogs;
         this.background = background;
         this.budget = budget;
@@ -377,11 +387,13 @@ public final class ShardHistory implements CommitListener {
         @Override
         public Consumer<ByteWriter> capture() {
             Consumer<ByteWriter> ofReplica = replica.capture();
-            Consumer<ByteWriter> ofHistory = recording.capture().andThen(observations.capture());
+            boolean withCommits = level.get() >= Levels.FOURTH;
+            Consumer<ByteWriter> ofHistory = recording.capture(withCommits).andThen(observations.capture());
             byte[] ofTimeline = ByteWriter.bytesOf(timeline::write);
             Origin restoredFrom = origin;
             return out -> {
-                int section = out.putByte(VERSION).beginSection();
+                int section = out.putByte(withCommits ? VERSION : VERSION_WITHOUT_COMMITS)
+                        .beginSection();
                 ofReplica.accept(out);
                 out.endSection(section);
                 ofHistory.accept(out);
@@ -394,10 +406,14 @@ public final class ShardHistory implements CommitListener {
         public void restore(byte[] checkpoint) {
             var saved = new ByteReader(checkpoint);
             int version = saved.getVersion("a checkpoint with history", VERSION);
-            ByteReader in = version < VERSION ? OldFormats.checkpoint(version, saved, observations) : saved;
+            ByteReader in =
+                    version < VERSION_WITHOUT_COMMITS ? OldFormats.checkpoint(version, saved, observations) : saved;
             byte[] ofReplica = new byte[in.getInt()];
             in.getBytes(ofReplica, ofReplica.length);
             OpenMinutes restored = OpenMinutes.read(shard, in);
+            if (version == VERSION) {
+                Backlog.applyCaptured(new ByteReader(in.take(in.getInt())), restored);
+            }
             Holdings held = Holdings.read(in);
             timeline = Timeline.read(in, restored.logTime());
             newestLogTime = timeline.logTime();

@@ -2,6 +2,7 @@ package harborwatch.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Condition;
 import harborwatch.model.Emergency;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +91,53 @@ class RecorderTest {
         assertThat(standby.sequence()).as("the last commits were not applied").isLessThan(worker.sequence());
         minutes.flush();
         assertThat(chunks(standby)).hasSizeGreaterThan(2 * TRACKS).isEqualTo(chunks(worker));
+    }
+
+    @Test
+    void aStandbysCheckpointHoldsTheCommitsThatItHasNotRecordedAndLeavesThemSo() {
+        var worker = new OpenMinutes(0);
+        var standby = new Recording(new OpenMinutes(0), new Object(), Runnable::run);
+        int spared = 0;
+        for (Commit commit : commits) {
+            worker.apply(List.of(commit));
+            standby.add(commit);
+            if (random.nextInt(100) == 0) {
+                var in = new ByteReader(ByteWriter.bytesOf(standby.capture(true)));
+                OpenMinutes restored = OpenMinutes.read(0, in);
+                Backlog.applyCaptured(new ByteReader(in.take(in.getInt())), restored);
+
+                assertThat(restored.sequence()).isEqualTo(worker.sequence());
+                assertThat(chunks(restored)).isEqualTo(chunks(worker));
+                spared += standby.open.sequence() < worker.sequence() ? 1 : 0;
+            }
+        }
+        assertThat(spared).isGreaterThan(3);
+    }
+
+    @Test
+    void aCheckpointThatIsWrittenLateIsStillOfItsMoment() {
+        var recording = new Recording(new OpenMinutes(0), new Object(), Runnable::run);
+        commits.subList(0, 400).forEach(recording::add);
+        byte[] prompt = ByteWriter.bytesOf(recording.capture(true));
+        Consumer<ByteWriter> late = recording.capture(true);
+
+        commits.subList(400, commits.size()).forEach(recording::add);
+
+        assertThat(ByteWriter.bytesOf(late)).isEqualTo(prompt);
+    }
+
+    @Test
+    void aWorkerSummarisesThreeTimesAMinuteAndWithinATurnOfOneBecomingFinal() {
+        var worker = new Recording(new OpenMinutes(0), new Object(), Runnable::run);
+        var summarisedAt = new ArrayList<Long>();
+        worker.lead(summary -> summarisedAt.add(START + summary.through() * 100));
+
+        commits.forEach(worker::add);
+
+        long finalAt = OpenMinutes.finalAt(OpenMinutes.lastFinalAt(START) + 1);
+        assertThat(summarisedAt).anyMatch(time -> time >= finalAt && time <= finalAt + 2_000);
+        assertThat(summarisedAt.stream().filter(time -> time >= finalAt && time < finalAt + 50_000))
+                .hasSize(3);
     }
 
     private static Commit withPiece(Commit commit, ByteBuffer piece) {

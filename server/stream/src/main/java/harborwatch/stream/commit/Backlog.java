@@ -2,11 +2,13 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -19,8 +21,9 @@ import java.util.function.Supplier;
  * bytes are set aside, in blocks that are used again and again.
  */
 public final class Backlog {
-    // About twice what a summary covers.
-    private static final long MAX_SPAN_MS = 20_000;
+    /** After the last commit that it covers. */
+    private static final long SUMMARY_COMES_WITHIN_MS = 8_000;
+
     private static final int MAX_ROWS = 2 * Turns.MOST_ROWS_A_SUMMARY;
 
     private static final int BLOCK_BYTES = 1 << 20;
@@ -40,7 +43,7 @@ public final class Backlog {
     private final Summary.Kind kind;
     private final Table table;
     private final SummaryPieces.Incoming summaries;
-    private final List<Commit> held = new ArrayList<>();
+    private final List<Held> held = new ArrayList<>();
     private int rows;
 
     /** The table has seen so many of the held commits. */
@@ -52,6 +55,9 @@ public final class Backlog {
     private final Deque<Block> blocks = new ArrayDeque<>();
     private final Deque<Block> spareBlocks = new ArrayDeque<>();
     private final AtomicInteger loans = new AtomicInteger();
+
+    /** A commit is a kilobyte of objects, so one that has been set aside is read anew if it is ever needed. */
+    private record Held(long sequence, long logTime, int rows, Supplier<Commit> commit) {}
 
     private static final class Block {
         final ByteWriter bytes = new ByteWriter(BLOCK_BYTES);
@@ -65,19 +71,22 @@ public final class Backlog {
     }
 
     public void add(Commit commit) {
-        held.add(commit);
+        held.add(new Held(
+                commit.position().sequence(), commit.logTime(), commit.rows().size(), () -> commit));
         rows += commit.rows().size();
-        Summary summary =
-                summaries.add(commit.summaryPiece(), held.getFirst().position().sequence());
+        Summary summary = summaries.add(commit.summaryPiece(), held.getFirst().sequence);
         if (summary != null) {
             applyFirst(countThrough(summary.after()));
             int covered = countThrough(summary.through());
             if (covered > applied) {
-                table.applySummary(new ByteReader(summary.changes()), held.get(covered - 1));
+                table.applySummary(
+                        new ByteReader(summary.changes()),
+                        held.get(covered - 1).commit.get());
             }
             dropFirst(covered);
         }
-        if (rows >= MAX_ROWS || commit.logTime() - held.getFirst().logTime() > MAX_SPAN_MS) {
+        long spanMs = commit.logTime() - held.getFirst().logTime();
+        if (rows >= MAX_ROWS || spanMs > kind.turns * Turns.SPAN_MS + SUMMARY_COMES_WITHIN_MS) {
             flush();
         }
     }
@@ -85,33 +94,56 @@ public final class Backlog {
     /** To be called before the commits are left to wait. */
     public void setAside() {
         for (; aside < held.size(); aside++) {
-            Commit commit = held.get(aside);
+            Held whole = held.get(aside);
+            Commit commit = whole.commit.get();
             if (blocks.isEmpty()
                     || blocks.getLast().bytes.size() + commit.entry().remaining() > BLOCK_BYTES) {
                 blocks.add(spareBlocks.isEmpty() ? new Block() : spareBlocks.pop());
             }
-            blocks.getLast().lastSequence = commit.position().sequence();
-            held.set(aside, commit.copyInto(blocks.getLast().bytes, kind));
+            blocks.getLast().lastSequence = whole.sequence;
+            ByteWriter block = blocks.getLast().bytes;
+            int start = block.size();
+            commit.writeFor(kind, block);
+            ByteBuffer bytes = block.view().position(start);
+            held.set(
+                    aside,
+                    new Held(whole.sequence, whole.logTime, whole.rows, () -> Commit.read(new ByteReader(bytes))));
         }
     }
 
     /** Gives the result of some work on the commits that are held now, on any thread, once. */
     <T> Supplier<T> lendAll(Function<List<Commit>, T> work) {
-        return lend(List.copyOf(held), work);
-    }
-
-    /** The same for those that the table has not seen. */
-    <T> Supplier<T> lendUnapplied(Function<List<Commit>, T> work) {
-        return lend(List.copyOf(held.subList(applied, held.size())), work);
-    }
-
-    private <T> Supplier<T> lend(List<Commit> commits, Function<List<Commit>, T> work) {
+        List<Held> lent = List.copyOf(held);
         loans.incrementAndGet();
         return () -> {
-            T result = work.apply(commits);
+            T result = work.apply(commitsOf(lent));
             loans.decrementAndGet();
             return result;
         };
+    }
+
+    /**
+     * For a checkpoint, which would otherwise do the work that a summary is about to spare the table. It writes the commits that the
+     * table has not seen yet, on any thread, once.
+     */
+    public Consumer<ByteWriter> captureUnapplied() {
+        List<Held> lent = List.copyOf(held.subList(applied, held.size()));
+        loans.incrementAndGet();
+        return out -> {
+            lent.forEach(each -> each.commit.get().writeFor(kind, out));
+            loans.decrementAndGet();
+        };
+    }
+
+    /** Reads all that {@link #captureUnapplied} wrote, and applies it to the table of that moment. */
+    public static void applyCaptured(ByteReader in, Table table) {
+        var commits = new ArrayList<Commit>();
+        while (in.remaining() > 0) {
+            commits.add(Commit.read(in));
+        }
+        if (!commits.isEmpty()) {
+            table.apply(commits);
+        }
     }
 
     boolean isEmpty() {
@@ -131,14 +163,18 @@ public final class Backlog {
 
     private void applyFirst(int count) {
         if (count > applied) {
-            table.apply(held.subList(applied, count));
+            table.apply(commitsOf(held.subList(applied, count)));
             applied = count;
         }
     }
 
+    private static List<Commit> commitsOf(List<Held> some) {
+        return some.stream().map(each -> each.commit.get()).toList();
+    }
+
     private int countThrough(long sequence) {
         int count = 0;
-        while (count < held.size() && held.get(count).position().sequence() <= sequence) {
+        while (count < held.size() && held.get(count).sequence <= sequence) {
             count++;
         }
         return count;
@@ -148,11 +184,11 @@ public final class Backlog {
         if (count == 0) {
             return;
         }
-        List<Commit> first = held.subList(0, count);
-        first.forEach(commit -> rows -= commit.rows().size());
+        List<Held> first = held.subList(0, count);
+        first.forEach(each -> rows -= each.rows);
         aside = Math.max(0, aside - count);
         applied = Math.max(0, applied - count);
-        long last = first.getLast().position().sequence();
+        long last = first.getLast().sequence;
         first.clear();
         // These have not been needed since the last time, so what a storm took is given back within a minute.
         for (int unused = spareBlocks.size() / 4; unused > 0; unused--) {

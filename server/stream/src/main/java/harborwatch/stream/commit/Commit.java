@@ -11,6 +11,7 @@ import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,36 +247,30 @@ public record Commit(
         out.putSection(DEPENDENCIES, dependencies::write);
     }
 
-    /** A copy of only the parts that one of the tables reads. It lasts while those bytes of {@code block} do. */
-    Commit copyInto(ByteWriter block, Summary.Kind table) {
-        ByteBuffer lineage = table == Summary.Kind.TRAILS ? encodedLineage : NOTHING;
-        ByteBuffer revisions = table == Summary.Kind.TRAILS ? encodedRevisions : NOTHING;
-        int start = block.size();
+    /** Writes only the parts that one of the tables reads. */
+    void writeFor(Summary.Kind table, ByteWriter out) {
+        int entryLength =
+                out.putVarint(shard).putLong(position.index()).putVarint(epoch).beginSection();
+        writeHead(out, epoch, previous, position.sequence(), logTime, ShardCounters.ZERO);
+        out.putSection(ORIGIN, body -> body.putByte(origin));
+        out.putSection(RELEASED, body -> body.putLongs(released, released.length));
         if (table == Summary.Kind.TRAILS) {
-            rows.writeForReaders(block);
+            out.putSection(ROWS, rows::writeForReaders);
+            out.putSection(LINEAGE, encodedLineage).putSection(REVISIONS, encodedRevisions);
         } else {
-            rows.write(block);
+            out.putSection(ROWS, rows::write);
         }
-        var in = new ByteReader(
-                block.putBytes(lineage).putBytes(revisions).view().position(start));
-        return new Commit(
-                shard,
-                previous,
-                position,
-                epoch,
-                logTime,
-                dependencies,
-                PackedRows.take(in, !isOld()),
-                released,
-                in.take(lineage.remaining()),
-                NOTHING,
-                in.take(revisions.remaining()),
-                NOTHING,
-                NOTHING,
-                NOTHING,
-                NOTHING,
-                origin,
-                NOTHING);
+        out.endSection(entryLength);
+    }
+
+    /** Takes what {@link #writeFor} wrote. It lasts while those bytes do. */
+    static Commit read(ByteReader in) {
+        int shard = in.getVarintAsInt();
+        long index = in.getLong();
+        long epoch = in.getVarint();
+        ByteBuffer entry = in.take(in.getInt());
+        return Objects.requireNonNull(
+                accept(shard, new LogPosition(index - 1, previousOf(entry)), index, epoch, entry));
     }
 
     /** True if a release before 0.5.0 wrote the record. */

@@ -2,6 +2,8 @@ package harborwatch.stream.commit;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Levels;
+import harborwatch.model.Sections;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -16,15 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedTracks implements Backlog.Table {
     private static final int MAX_RECENTLY_FINISHED = 1 << 16;
 
-    private static final int TURNS_A_SUMMARY = 6;
-
     /** With fewer, a summary would be nearly as long as its commits, and a takeover would wait for them to no purpose. */
     private static final int LEAST_ROWS_A_TRACK = 4;
 
     /** More are counted once a turn at most. */
     private static final int QUICKLY_COUNTED = 4_096;
 
-    private TrackTable table = new TrackTable();
+    private final TrackTable table = new TrackTable();
     private final Backlog unapplied = new Backlog(Summary.Kind.TRACKS, this);
     private final Turns turns = new Turns(0);
     private final LongArrayList recentlyFinished = new LongArrayList();
@@ -36,11 +36,13 @@ public final class CommittedTracks implements Backlog.Table {
     private boolean isSummaryDue;
 
     /** Reads what {@link #capture} wrote. Only before the first commit. */
-    public void restore(ByteReader in) {
+    public void restore(Sections checkpoint) {
+        ByteReader in = checkpoint.reader(StateFormat.TRACKS);
         table.apply(TrackRows.readWhole(in));
         for (int left = in.getCount(); left > 0; left--) {
             recentlyFinished.add(in.getVarint());
         }
+        Backlog.applyCaptured(checkpoint.reader(StateFormat.UNAPPLIED), this);
     }
 
     public void add(Commit commit) {
@@ -48,9 +50,10 @@ public final class CommittedTracks implements Backlog.Table {
         isSummaryDue = false;
         if (turns.endsWith(commit)) {
             goesBySummaries = !turns.isLight()
-                    && TURNS_A_SUMMARY * turns.usualRows()
+                    && Summary.Kind.TRACKS.turns * turns.usualRows()
                             > LEAST_ROWS_A_TRACK * table.rows().size();
-            isSummaryDue = turns.completesSummary(TURNS_A_SUMMARY) && goesBySummaries && !unapplied.isEmpty();
+            isSummaryDue =
+                    turns.completesSummary(Summary.Kind.TRACKS, false) && goesBySummaries && !unapplied.isEmpty();
             mayCountAgain = true;
         }
         if (goesBySummaries) {
@@ -70,22 +73,21 @@ public final class CommittedTracks implements Backlog.Table {
         return table;
     }
 
-    /** Writes the rows and the finished tracks as they are now, on any thread. */
-    public Consumer<ByteWriter> capture() {
-        TrackRows applied = table.rows().copy();
+    /** Writes its sections of a checkpoint as of now, on any thread. */
+    public Consumer<ByteWriter> capture(int level) {
+        if (level < Levels.FOURTH) {
+            unapplied.catchUp();
+        }
+        TrackRows rows = table.rows().copy();
         var finished = new LongArrayList(recentlyFinished);
-        Supplier<CommittedTracks> whole = unapplied.lendUnapplied(held -> {
-            var copy = new CommittedTracks();
-            copy.table = new TrackTable(applied);
-            copy.recentlyFinished.addAll(finished);
-            copy.apply(held);
-            return copy;
-        });
+        Consumer<ByteWriter> commits = unapplied.captureUnapplied();
         return out -> {
-            CommittedTracks copy = whole.get();
-            copy.table.rows().writeWhole(out);
-            out.putVarint(copy.recentlyFinished.size());
-            copy.recentlyFinished.forEach((long id) -> out.putVarint(id));
+            out.putSection(StateFormat.TRACKS, body -> {
+                rows.writeWhole(body);
+                body.putVarint(finished.size());
+                finished.forEach((long id) -> body.putVarint(id));
+            });
+            out.putSection(StateFormat.UNAPPLIED, commits);
         };
     }
 

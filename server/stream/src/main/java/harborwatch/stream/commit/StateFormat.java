@@ -14,6 +14,8 @@ public final class StateFormat {
     public static final int LEDGER = 4;
 
     public static final int TABLES = 5;
+    /** From level 4: the last commits' rows, which {@link #TRACKS} has yet to take. */
+    public static final int UNAPPLIED = 6;
 
     private StateFormat() {}
 }

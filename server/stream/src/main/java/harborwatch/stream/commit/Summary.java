@@ -12,7 +12,16 @@ import java.nio.ByteBuffer;
  */
 public record Summary(Kind kind, long after, long through, ByteBuffer changes) {
     public enum Kind {
-        TRACKS,
-        TRAILS
+        /** A new worker waits for the commits that it still holds. */
+        TRACKS(6),
+        /** Only readers of history do. A summary costs by its tracks, however long it is. */
+        TRAILS(10);
+
+        /** How many {@link Turns} one covers, as a rule. */
+        final int turns;
+
+        Kind(int turns) {
+            this.turns = turns;
+        }
     }
 }

@@ -8,7 +8,8 @@ public final class Turns {
     /** A summary costs by its tracks, so in a storm it pays to let one cover many rows. */
     static final int MOST_ROWS_A_SUMMARY = 1 << 20;
 
-    private static final long SPAN_MS = 2_000;
+    static final long SPAN_MS = 2_000;
+
     private static final int MAX_ROWS = 131_072;
     private static final int LIGHT_ROWS = 1_024;
 
@@ -56,9 +57,9 @@ public final class Turns {
         return recentRows / 2;
     }
 
-    /** To be asked as a turn ends. True if it completes a {@link Summary}, of so many turns or of a storm's rows. */
-    public boolean completesSummary(int turns) {
-        if (spans < turns && unsummarisedRows < MOST_ROWS_A_SUMMARY) {
+    /** To be asked as a turn ends. True if it completes a {@link Summary}: of the usual turns, of a storm's rows, or one that is urgent. */
+    public boolean completesSummary(Summary.Kind kind, boolean isUrgent) {
+        if (spans < kind.turns && unsummarisedRows < MOST_ROWS_A_SUMMARY && !isUrgent) {
             return false;
         }
         spans = 0;

@@ -164,7 +164,7 @@ public final class ShardState {
             head.putSection(StateFormat.NEW_IDS, newIds::write);
         }
         List<TableRow> tableRows = List.copyOf(tables());
-        Consumer<ByteWriter> rows = tracks.capture();
+        Consumer<ByteWriter> rows = tracks.capture(level);
         Consumer<Consumer<IdSet>> ids = savedIds().snapshot();
         var ledger = new Ledger(
                 tracksBorn,
@@ -182,7 +182,7 @@ public final class ShardState {
                 trackedUntilMs,
                 isOwnershipChecked);
         return out -> {
-            out.putBytes(head.view()).putSection(StateFormat.TRACKS, rows);
+            rows.accept(out.putBytes(head.view()));
             ids.accept(saved -> out.putSection(StateFormat.LEDGER, ledger.with(saved)::write));
             out.putSection(StateFormat.TABLES, body -> TableRow.write(body, tableRows));
         };
@@ -192,7 +192,7 @@ public final class ShardState {
         var whole =
                 new ByteReader(OldRecords.isOldCheckpoint(checkpoint) ? OldRecords.checkpoint(checkpoint) : checkpoint);
         whole.expectVersion("a shard's checkpoint", StateFormat.VERSION);
-        Sections sections = Sections.read("a shard's checkpoint", whole, StateFormat.TABLES);
+        Sections sections = Sections.read("a shard's checkpoint", whole, StateFormat.UNAPPLIED);
         ByteReader in = sections.reader(StateFormat.HEAD);
         var state = new ShardState(foundingCells);
         state.position = new LogPosition(in.getLong(), in.getVarint());
@@ -203,7 +203,7 @@ public final class ShardState {
         if (sections.has(StateFormat.NEW_IDS)) {
             state.newIds.read(sections.reader(StateFormat.NEW_IDS));
         }
-        state.tracks.restore(sections.reader(StateFormat.TRACKS));
+        state.tracks.restore(sections);
         TableRow.read(sections.reader(StateFormat.TABLES)).forEach(row -> state.tables.put(row.key(), row));
         Ledger ledger = Ledger.read(sections.reader(StateFormat.LEDGER));
         state.applyLedger(ledger);

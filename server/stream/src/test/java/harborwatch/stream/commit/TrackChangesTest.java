@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.PackedRows;
+import harborwatch.model.Sections;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,9 +83,10 @@ final class TrackChangesTest {
                 assertThat(contentOf(worker.rows())).isEqualTo(expected);
             }
             if (step % 700 == 0) {
-                var restored = new CommittedTracks();
-                restored.restore(new ByteReader(ByteWriter.bytesOf(worker.capture())));
-                assertThat(contentOf(restored.rows())).isEqualTo(expected);
+                assertThat(contentOf(restoredFrom(checkpoint(worker, Levels.THIRD))))
+                        .isEqualTo(expected);
+                assertThat(contentOf(restoredFrom(checkpoint(standby, Levels.FOURTH))))
+                        .isEqualTo(expected);
             }
         }
         // The first turn shows that summaries are worth making.
@@ -124,6 +128,41 @@ final class TrackChangesTest {
                     .ifPresent(summary -> assertThat(summary.through()).isEqualTo(sequence));
         }
         assertThat(contentOf(worker.rows())).isEqualTo(expected);
+    }
+
+    @Test
+    void aCheckpointLeavesHeldCommitsUnappliedOnlyAtALevelThatReadsThem() {
+        var random = new Random(4);
+        var standby = new CommittedTracks();
+        for (int step = 0; step < 400; step++) {
+            standby.add(nextCommit(random, NONE));
+        }
+        Map<Long, Kept> then = Map.copyOf(expected);
+        Consumer<ByteWriter> late = standby.capture(Levels.FOURTH);
+
+        assertThat(checkpoint(standby, Levels.FOURTH).has(StateFormat.UNAPPLIED))
+                .isTrue();
+        assertThat(checkpoint(standby, Levels.THIRD).has(StateFormat.UNAPPLIED)).isFalse();
+
+        // The blocks that hold those commits would be used again by now.
+        for (int step = 0; step < 2_000; step++) {
+            standby.add(nextCommit(random, NONE));
+        }
+        assertThat(contentOf(restoredFrom(sectionsOf(late)))).isEqualTo(then);
+    }
+
+    private static Sections checkpoint(CommittedTracks tracks, int level) {
+        return sectionsOf(tracks.capture(level));
+    }
+
+    private static Sections sectionsOf(Consumer<ByteWriter> captured) {
+        return Sections.read("a checkpoint", new ByteReader(ByteWriter.bytesOf(captured)), StateFormat.UNAPPLIED);
+    }
+
+    private static TrackRows restoredFrom(Sections checkpoint) {
+        var restored = new CommittedTracks();
+        restored.restore(checkpoint);
+        return restored.rows();
     }
 
     private static Map<Long, Kept> contentOf(TrackRows rows) {
