@@ -14,27 +14,42 @@ function degreesOf(angle = '', side = ''): number {
   const together = 'NS'.includes(side)
     ? /^(\d\d)(\d\d(?=\d\d))?(\d\d(?:\.\d+)?)$/
     : /^(\d{3})(\d\d(?=\d\d))?(\d\d(?:\.\d+)?)$/;
-  const parts = (together.exec(angle)?.slice(1).filter(Boolean) ?? angle.split(' ')).map(Number);
+  const figures = together.exec(angle)?.slice(1).filter(Boolean) ?? angle.split(' ');
+  // 0012.5E may be 12.5 minutes that lack a nought.
+  if (('NS'.includes(side) ? /^\d{3}/ : /^\d{4}/).test(figures[0] ?? '')) return NaN;
+  const parts = figures.map(Number);
   if (!parts.slice(0, -1).every(Number.isInteger) || parts.slice(1).some((part) => part >= 60)) return NaN;
   return ('SW'.includes(side) ? -1 : 1) * parts.reduce((sum, part, place) => sum + part / 60 ** place, 0);
 }
 
 function lonLatOf(text: string): LonLat {
   const [, lat, lon] = SIGNED.exec(text) ?? [];
-  // Two whole numbers are more likely a part of a name, or degrees and minutes.
-  if (lat && lon) return text.includes('.') ? [Number(lon), Number(lat)] : [NaN, NaN];
+  // Two whole numbers are more likely a part of a name, and 33 40.1 is a latitude alone.
+  if (lat && lon) return /\./.test(text) && !/^\d+ \d/.test(text) ? [Number(lon), Number(lat)] : [NaN, NaN];
   const { a, aSide = '', b, bSide = '' } = (LETTERS_AFTER.exec(text) ?? LETTERS_BEFORE.exec(text))?.groups ?? {};
   if (/^[NS][EW]$/.test(aSide + bSide)) return [degreesOf(b, bSide), degreesOf(a, aSide)];
   return /^[EW][NS]$/.test(aSide + bSide) ? [degreesOf(a, aSide), degreesOf(b, bSide)] : [NaN, NaN];
 }
 
-export function parsePosition(typed: string): LonLat | undefined {
-  const hasSides = /[NSEW]/i.test(typed);
-  const plain = typed.toUpperCase().replaceAll('−', '-');
+/** Takes out what only labels or spaces the figures, and spells the rest in one way. */
+function tidy(typed: string): string {
+  const plain = typed
+    .toUpperCase()
+    .replace(/[−–]/g, '-')
+    .replace(/^\s*(?:POSITION|POSN?|PSN)\b[.:]?|[()]|(?<=[A-Z])\.\s*$/g, ' ')
+    // In the other order, the labels stay, and nothing is read.
+    .replace(/^\s*LAT(?:ITUDE)?[.:= ]*(.*?)(?:LONGITUDE|LONG?|LNG)[.:= ]*/, '$1 ')
+    .replace(/(?<![A-Z])(?:DEG(?:REES?)?|MIN(?:UTES?)?|SEC(?:ONDS?)?)(?![A-Z])/g, '°')
+    .replace(/(?<![A-Z])(?:(N)ORTH|(S)OUTH|(E)AST|(W)EST)(?![A-Z])/g, '$1$2$3$4')
+    .replace(/[;/]/g, ', ')
+    // Charts and notices put the unit before the decimals, as in 40′.1.
+    .replace(/(?<=\d)[°º˚′'’‘´″"”]+[.·](?=\d)|·/g, '.');
   // With no letters, a comma may part the two numbers, and a dash is a sign.
-  const spaced = hasSides
-    ? plain.replace(/(?<=\d),(?=\d)/g, '.').replace(/[°º′'’″"”/]|(?<=\d)-(?=\d)/g, ' ')
-    : plain.replace(/[°º](?=\s*,|\s*$)/g, '');
-  const [lon, lat] = lonLatOf(spaced.replace(/\s+/g, ' ').trim());
+  if (!/[NSEW]/.test(plain)) return plain.replace(/[°º˚](?=\s*(?:,|$|[+-]?\d+\.\d+\s*[°º˚]))/g, ' ');
+  return plain.replace(/(?<=\d),(?=\d)/g, '.').replace(/[°º˚′'’‘´″"”:]|(?<=\d)-(?=\d)|(?<=\d.*) - |,(?=[NSEW])/g, ' ');
+}
+
+export function parsePosition(typed: string): LonLat | undefined {
+  const [lon, lat] = lonLatOf(tidy(typed).replace(/\s+/g, ' ').trim());
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? [lon, lat] : undefined;
 }
