@@ -17,13 +17,13 @@ It is posted to `/v1/calls` like a sensor's, so the one decision on whose a sign
 
 The obvious design ends each masked plot's track at birth. It was not built: it looks up every stray plot, and leaves no track on a fixed echo, so a
 ship that passes could take that echo's plots and stay there. Instead masked tracks are followed as usual, and the tracker asks about masks only
-as a nameless track would first be shown. It keeps no state for this, so takeovers and handoffs need nothing. In `MaskTest` a boat passes between
+as a nameless track would first be shown. It saves no state for this, so takeovers and handoffs need nothing. In `MaskTest` a boat passes between
 twelve echoes, 30 and 60 m off, with a tenth of its plots missed and three takeovers. It keeps its one track with all eight seeds.
 
 A wrong guess: that a supervisor's *End* would clear a false track from before the mask. It came back after ten minutes, as a track that had once
 been live. It now loses that standing if its End runs out inside a mask.
 
-The price is that an echo whose track strays outside its mask is shown, and stays.
+At first a masked track kept its score as it left, so [one plot of sea clutter could show a car](bugs/clutter-leads-cars-out-of-a-mask.md). It now starts over.
 
 ## Feeds' health
 

@@ -93,5 +93,5 @@ These too have no test yet.
 - When all nodes are short of CPU alike, one is still called slow and hands its workers over, which once cost 4 s. In another such run all six workers ended on one node, and had not spread after 45 s.
 - A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.
 - A false vouch for old disks can revive moving tracks that had ended.
-- Radar masks have not met real clutter, nor a shard's edge. The container's image has never been built.
+- The container's image has never been built.
 - An audit of a flood on two cores was cut short with nine alerts of silent sensors unexplained. They came after the senders had stopped.

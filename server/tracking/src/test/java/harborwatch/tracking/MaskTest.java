@@ -64,6 +64,23 @@ final class MaskTest {
     }
 
     @Test
+    void oneEchoBeyondTheMaskDoesNotShowACarButABoatThatSailsOnIsSoonShown() {
+        mask();
+        desk.play(0, 84, second -> {
+            scanShore(second);
+            if (second % SCAN_S == 0) {
+                plot("shore", 0, -315 - 10.0 * second);
+                if (second <= 48) {
+                    plot("shore", 60 + 20.0 * second, -150);
+                }
+            }
+        });
+
+        assertThat(everShown).hasSize(1);
+        assertThat(desk.liveRows()).singleElement().matches(row -> desk.missM(row, 0, -1_140) < 60);
+    }
+
+    @Test
     void aFalseTrackFromBeforeTheMaskNeedsEndingOnlyOnce() {
         desk.play(0, 30, _ -> plot("shore", 0, 0));
         mask();
