@@ -1,9 +1,12 @@
 package harborwatch.cli.cluster;
 
 import harborwatch.api.cluster.CellLoads;
+import harborwatch.api.cluster.CertificateEndpoint.Certificate;
+import harborwatch.api.cluster.CertificateEndpoint.Certificates;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
 import harborwatch.client.HarborClient;
+import harborwatch.client.RefusedException;
 import harborwatch.client.Retries;
 import harborwatch.services.Json;
 import java.io.IOException;
@@ -35,6 +38,20 @@ public record Admin(HarborClient client) implements AutoCloseable {
 
     public Storage storage() throws IOException {
         return Json.MAPPER.readValue(client.get("/v1/storage"), Storage.class);
+    }
+
+    /** None if a node of 0.13.0 answers. */
+    public List<Certificate> certificates() throws IOException {
+        try {
+            return Json.MAPPER
+                    .readValue(client.get("/v1/certificates"), Certificates.class)
+                    .certificates();
+        } catch (RefusedException e) {
+            if (e.status() == 404) {
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     /** Hottest first. */

@@ -1,6 +1,8 @@
 package harborwatch.cli.cluster;
 
 import harborwatch.api.cluster.CellLoads;
+import harborwatch.api.cluster.CertificateEndpoint;
+import harborwatch.api.cluster.CertificateEndpoint.Certificate;
 import harborwatch.api.cluster.ClusterStatus;
 import harborwatch.api.history.StorageEndpoint.Storage;
 import harborwatch.history.Archiver;
@@ -40,6 +42,7 @@ final class StatusCommand extends AdminCommand {
         status.nodes().stream()
                 .filter(node -> node.standingBy() != null)
                 .forEach(node -> out.printf("node %d is standing by: it is warming up, or stopping%n%n", node.id()));
+        admin.certificates().forEach(certificate -> warnOfExpiry(out, certificate));
         if (!status.nodes().stream().allMatch(ClusterStatus.Node::up)) {
             out.printf("this is node %d's view; a node that it cannot hear may still be running%n%n", status.node());
         }
@@ -60,6 +63,16 @@ final class StatusCommand extends AdminCommand {
                 controller.balancing() ? "on" : "off");
         out.println(status.describeLevel());
         print(out, admin.storage());
+    }
+
+    private static void warnOfExpiry(PrintWriter out, Certificate certificate) {
+        Instant expires = Instant.ofEpochMilli(certificate.expires());
+        long leftMs = certificate.expires() - System.currentTimeMillis();
+        if (leftMs < CertificateEndpoint.WARN_BEFORE.toMillis()) {
+            out.printf(
+                    "WARNING: node %d's certificate %s at %s; replace its files, or no client can connect to it%n%n",
+                    certificate.node(), leftMs < 0 ? "expired" : "expires in " + span(leftMs) + ",", expires);
+        }
     }
 
     private static void print(PrintWriter out, Storage storage) {

@@ -27,6 +27,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -51,6 +52,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class InterfaceTest {
     private record Operation(String method, String path, JsonNode description) {}
 
+    private final Authority authority = Authority.create(Instant.now());
     private final ClusterFolder folder;
     private final LocalCluster cluster;
     private final URI url;
@@ -60,10 +62,7 @@ final class InterfaceTest {
 
     InterfaceTest() throws IOException {
         Path path = Files.createTempDirectory("interface");
-        var authority = Authority.create(Instant.now());
-        Credentials issued = authority.issue(1, ClusterFolder.LOOPBACK, Instant.now());
-        Files.writeString(path.resolve("site.pem"), Pem.of(issued.certificate()));
-        Files.writeString(path.resolve("site.key"), Pem.of(issued.key()));
+        installCertificate(path, Instant.now());
         folder = ClusterFolder.create(
                 path,
                 List.of(ClusterFolder.Host.LOCAL),
@@ -259,6 +258,21 @@ final class InterfaceTest {
     }
 
     @Test
+    void statusWarnsOfACertificateThatWillSoonExpireUntilItIsRenewed() throws Exception {
+        assertThat(command("status")).doesNotContain("certificate");
+
+        installCertificate(folder.path(), Instant.now().minus(Duration.ofDays(20 * 365 - 5)));
+        while (!command("status").contains("WARNING: node 1's certificate expires in 5.0 days")) {
+            Thread.sleep(200);
+        }
+
+        installCertificate(folder.path(), Instant.now());
+        while (command("status").contains("certificate")) {
+            Thread.sleep(200);
+        }
+    }
+
+    @Test
     void theLogSaysWhoReadThePastOrExportedIt() throws Exception {
         String token = command("token", "issue", "officer", "The \"curious\"", "--expires", "12h")
                 .strip();
@@ -392,6 +406,13 @@ final class InterfaceTest {
                         .method(method, HttpRequest.BodyPublishers.ofString(body))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
+    }
+
+    /** It lasts for 20 years. */
+    private void installCertificate(Path path, Instant issuedAt) throws IOException {
+        Credentials issued = authority.issue(1, ClusterFolder.LOOPBACK, issuedAt);
+        Files.writeString(path.resolve("site.pem"), Pem.of(issued.certificate()));
+        Files.writeString(path.resolve("site.key"), Pem.of(issued.key()));
     }
 
     private String command(String... words) {

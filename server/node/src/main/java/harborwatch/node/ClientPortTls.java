@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import harborwatch.api.cluster.CertificateEndpoint;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.tls.Pem;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -29,7 +30,6 @@ final class ClientPortTls {
     static final long REVIEW_EVERY_MS = 2_000;
 
     private static final Logger log = LoggerFactory.getLogger(ClientPortTls.class);
-    private static final Duration WARN_BEFORE = Duration.ofDays(14);
     private static final Duration WARN_EVERY = Duration.ofHours(6);
 
     private record Keys(PemKeyCertOptions options, Instant starts, Instant expires) {}
@@ -103,13 +103,13 @@ final class ClientPortTls {
         }
     }
 
-    private Optional<Instant> expiry() {
+    Optional<Instant> expiry() {
         return Optional.ofNullable(keys).map(Keys::expires);
     }
 
     private void warnOfExpiry() {
         Instant now = clock.instant();
-        expiry().filter(time -> now.isAfter(warnAgain) && now.isAfter(time.minus(WARN_BEFORE)))
+        expiry().filter(time -> now.isAfter(warnAgain) && now.isAfter(time.minus(CertificateEndpoint.WARN_BEFORE)))
                 .ifPresent(time -> {
                     log.warn(
                             "certificate-expires at={} detail=\"no client can connect after that; replace its files\"",

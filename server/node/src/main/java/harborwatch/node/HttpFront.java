@@ -12,6 +12,7 @@ import harborwatch.api.alerts.SectorEndpoints;
 import harborwatch.api.alerts.WebhookEndpoints;
 import harborwatch.api.audit.AuditLog;
 import harborwatch.api.cluster.AdminEndpoints;
+import harborwatch.api.cluster.CertificateEndpoint;
 import harborwatch.api.cluster.ClusterEndpoints;
 import harborwatch.api.cluster.ClusterMetrics;
 import harborwatch.api.cluster.ClusterStatus;
@@ -277,6 +278,7 @@ final class HttpFront implements AutoCloseable {
                         () -> data.alerts().read(Alert::isStandingEmergency),
                         clock),
                 new ClusterEndpoints(cluster, clock),
+                new CertificateEndpoint(cluster.peers(), nodeIds, tls::expiry),
                 new AdminEndpoints(cluster, overflow::doWithout),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution(), chart.isExercise()),
                 new TokenEndpoints(tokens, clock, cluster::knowsTime),

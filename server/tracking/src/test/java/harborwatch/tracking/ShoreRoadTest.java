@@ -82,7 +82,8 @@ final class ShoreRoadTest {
 
     private void plot(double chance, double eastM, double northM) {
         if (random.nextDouble() < chance) {
-            var plots = desk.report("shore", eastM + ERROR_M * random.nextGaussian(), northM + ERROR_M * random.nextGaussian());
+            var plots = desk.report(
+                    "shore", eastM + ERROR_M * random.nextGaussian(), northM + ERROR_M * random.nextGaussian());
             plots.scan[plots.size() - 1] = desk.nowMs / 1_000 / SCAN_S;
             desk.stateError((float) ERROR_M);
         }

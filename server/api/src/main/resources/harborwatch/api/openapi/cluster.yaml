@@ -136,6 +136,27 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Cluster'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/certificates:
+    get:
+      operationId: listCertificates
+      summary: When the certificate that each node shows to clients expires
+      responses:
+        '200':
+          description: It leaves out nodes that are silent, serve plain HTTP or run 0.13.0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certificates]
+                properties:
+                  certificates:
+                    type: array
+                    items:
+                      type: object
+                      required: [node, expires]
+                      properties: {node: {type: integer}, expires: {type: integer, format: int64}}
+              example: {certificates: [{node: 1, expires: 1830297600000}]}
+        default: {$ref: '#/components/responses/Error'}
   /v1/routes:
     get:
       operationId: getRoutes

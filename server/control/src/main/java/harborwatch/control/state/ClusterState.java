@@ -30,12 +30,6 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
         return Integer.parseInt(table(Tables.LAYOUT).getOrDefault("spares", "0"));
     }
 
-    public long tableChars() {
-        return tables.values().stream()
-                .mapToLong(table -> Table.copyOf(table).chars())
-                .sum();
-    }
-
     /** The next state, or this one if the entry does not follow it. */
     public ClusterState after(Entry entry) {
         if (entry.follows() != version) {
