@@ -103,6 +103,8 @@ beforeAll(async () => {
 // A test that fails must not leave the next ones with no network.
 afterEach(() => page.unrouteAll({ behavior: 'ignoreErrors' }), 60_000);
 
+afterEach(() => cluster.forgetSensors(), 60_000);
+
 afterAll(async () => {
   stopFleet?.();
   await cluster.stop();

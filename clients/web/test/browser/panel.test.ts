@@ -1,6 +1,7 @@
 /** A track's panel says what is known of it, and how. */
 import { expect, test } from 'vitest';
 import type { TrackUpdate } from '../../src/server/shapes';
+import { rowOf, wordsOf } from '../rig/alerts';
 import { click, Desk, soon, textOf } from '../rig/desk';
 
 const desk = new Desk(1);
@@ -107,10 +108,10 @@ test('the top of the panel counts the notes, and one that fails after the panel 
 test("an alert's dialog acknowledges it with the note", async () => {
   await desk.report({ lat: 47, lon: 23, identity: 'mmsi:970000982' });
   const page = await desk.open('at=47,23,12');
-  await page.getByRole('button', { name: 'Note…' }).press('Enter');
+  await rowOf(page, 970000982).getByRole('button', { name: 'Note…' }).press('Enter');
   await page.getByLabel('Your note').fill('Lifeboat out');
   await click(page, 'Add it, and acknowledge');
-  await soon(textOf(page, '.alarms')).toMatch(/acknowledged by[^]*Lifeboat out/);
+  await soon(wordsOf(page, 970000982)).toMatch(/acknowledged by[^]*Lifeboat out/);
 });
 
 test('a ship that a supervisor has ended does not pass for one that fell silent', async () => {

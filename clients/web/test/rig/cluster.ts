@@ -9,6 +9,7 @@ import { setTimeout as delay } from 'node:timers/promises';
 
 const LAUNCHER = resolve(import.meta.dirname, '../../../../harbor-watch');
 export const NODES = [1, 2, 3];
+const SENSOR = /"sensor":"[^"\\]+"/g;
 
 /** Below the ports that the system gives to outgoing connections, and apart from those of test files that run beside. */
 async function freeBasePort(): Promise<number> {
@@ -35,6 +36,7 @@ export class Cluster {
   private readonly folder = mkdtempSync(join(tmpdir(), 'harbor-watch-console-'));
   readonly data = join(this.folder, 'cluster');
   private readonly processes: ChildProcess[] = [];
+  private readonly sensors = new Set<string>();
   private basePort = 0;
   token = '';
 
@@ -97,6 +99,7 @@ export class Cluster {
 
   /** Posts to the first node that takes it, and returns whether one did. */
   async post(path: string, body: string): Promise<boolean> {
+    if (path === '/v1/observations') for (const [sensor] of body.matchAll(SENSOR)) this.sensors.add(sensor);
     const headers = { Authorization: `Bearer ${this.token}` };
     for (const node of Array.from({ length: this.size }, (_, index) => this.size - index)) {
       const signal = AbortSignal.timeout(2000);
@@ -113,6 +116,12 @@ export class Cluster {
       if (Date.now() > untilMs) throw new Error(`No node took a post to ${path}: ${body}`);
       await delay(200);
     }
+  }
+
+  /** A test's sensors fall silent at its end. On a slow machine they would raise alerts in the middle of a later test. */
+  async forgetSensors(): Promise<void> {
+    for (const sensor of this.sensors)
+      if (await this.post('/v1/sensors', `{${sensor},"action":"forget"}`)) this.sensors.delete(sensor);
   }
 
   /** Returns the status. */

@@ -63,6 +63,7 @@ export class Desk {
     afterEach(async () => {
       this.timers.splice(0).forEach(clearInterval);
       for (const profile of this.browser?.contexts() ?? []) await profile.close();
+      await this.cluster.forgetSensors();
     }, 60_000);
     afterAll(async () => {
       await this.cluster.stop();
