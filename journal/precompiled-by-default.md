@@ -46,6 +46,22 @@ The latency was chosen over the CPU. The price is that a new cluster says `ready
 - The cache with a short rehearsal and the JVM's usual counts was often worse than no cache.
 - Never compiling a running loop would leave a checkpoint's or a query's long loop in the interpreter for its first hundred calls, and it gained nothing over doing so seldom.
 
+## Less compiling
+
+With the start, compilers take about 115 of the storm's 410 CPU seconds, which is more than the tracker. In the first 10 s of load they took 15.5 of 46, though only a twentieth of the other threads' time was in slow code.
+All of this is from a shared Xeon whose speed changed twofold between runs, so counts say more than times.
+
+**Kept: the training's classes are initialised before the rehearsal.** `Composer.compose` and others had been called thousands of times, but waited for some class that only real traffic uses. It takes 0.12 s.
+One node's optimising compilations in the first 10 s of load fell from 1,074 to 882. Three nodes' took 4.9 CPU seconds, against 6.0 and 6.6. The p99 was 207 ms against 223 and 283, which is within the noise.
+
+| what failed | result |
+| --- | --- |
+| That, `AOTCompileEagerly` and `SkipTier2IfPossible`, and no rehearsal | Ready after 17 s for 20, with no less CPU, and a p99 of 439 ms. A node that starts under load would interpret until its queue was empty. |
+| A low threshold only for the 1,564 methods that a profile had met | A thousand of them hold 95% of the time, for 40% of the compiling. But the JVM searches the whole list at each count, and the start took 78 s. |
+| Looking after 8,192 calls | 151 CPU seconds for 167 over a start and 45 s, and a first p99 of 2.4 s for 1.6, side by side on full cores. The latency was chosen again. After 1,024 calls, nothing changed. |
+| Thresholds 16 times as high in libraries | 212 CPU seconds for 201: Netty stayed interpreted. |
+| More inlining by the quick compiler, so that leaves are never optimised by themselves | The optimising compiler saved 5 s, and the quick one took 72 more. |
+
 ## When it is made
 
 | option | verdict |

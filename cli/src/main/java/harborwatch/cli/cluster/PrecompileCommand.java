@@ -60,7 +60,9 @@ final class PrecompileCommand implements Callable<Integer> {
         Path log = folder.path().resolve("precompile.log");
 
         System.err.println("Running " + NODES + " nodes under load in " + folder.path());
-        record(folder, recording, log);
+        Path classes = folder.path().resolve("classes.log");
+        record(folder, List.of("-XX:AOTMode=record", recording, TrainedClasses.loggedTo(classes)), log);
+        TrainedClasses.beside(cache).saveFrom(classes);
         Path draft = cache.resolveSibling(cache.getFileName() + ".draft");
         List<String> create = List.of("-XX:AOTMode=create", recording, "-XX:AOTCache=" + draft);
         if (start(NodeProcess.commandLine(create, List.of()), log).waitFor() != 0) {
@@ -72,11 +74,11 @@ final class PrecompileCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void record(ClusterFolder folder, String recording, Path log)
+    private static void record(ClusterFolder folder, List<String> recording, Path log)
             throws IOException, InterruptedException {
         try (var cluster = new LocalCluster(folder, _ -> {})) {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-            cluster.startAll(node -> node == RECORDED ? List.of("-XX:AOTMode=record", recording) : List.of());
+            cluster.startAll(node -> node == RECORDED ? recording : List.of());
             cluster.awaitReady();
             List<String> load = NodeProcess.commandLine(List.of(), LOAD);
             load.add("--data=" + folder.path());

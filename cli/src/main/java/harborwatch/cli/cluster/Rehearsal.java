@@ -81,6 +81,7 @@ final class Rehearsal implements Network {
         if (!Compilation.isPrecompiled()) {
             return new Rehearsal().play(LENGTH_MS, cutShort);
         }
+        TrainedClasses.beside(NodeProcess.cache()).initialise();
         int liveTracks = new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
         Compilation.awaitIdleCompilers(cutShort);
         return liveTracks;
