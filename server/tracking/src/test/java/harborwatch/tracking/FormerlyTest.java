@@ -8,8 +8,10 @@ import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import java.util.HashMap;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +67,7 @@ class FormerlyTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 5})
-    void shipsThatLoseTheirIdsInAnOutageEachNameTheirOwnForAWhile(double speedMps) {
+    void afterAnOutageShipsAtRestEachNameTheirOwnIdsForAWhileAndOthersKeepThem(double speedMps) {
         IntConsumer traffic = second -> {
             for (int ship = 0; ship < 4; ship++) {
                 plot(second, speedMps * second, 180 * ship);
@@ -79,13 +81,41 @@ class FormerlyTest {
         desk.failOver(100_000);
 
         desk.play(160, 190, traffic);
-        before.forEach((ship, id) -> assertThat(desk.picture.rows().formerly(rowNear(speedMps * 189, 180 * ship)))
-                .isEqualTo(id));
+        TrackRows rows = desk.picture.rows();
+        before.forEach((ship, id) -> {
+            int row = rowNear(speedMps * 189, 180 * ship);
+            assertThat(speedMps == 0 ? rows.formerly(row) : TrackRows.idText(rows.id(row)))
+                    .isEqualTo(id);
+        });
 
         desk.play(190, 520, traffic);
         assertThat(desk.liveRows())
                 .hasSize(4)
                 .allMatch(row -> desk.picture.rows().formerly(row) == null);
+    }
+
+    @Test
+    void boatsThatHaveTurnedInAnOutageEachNameTheirOwn() {
+        desk.play(
+                0,
+                60,
+                second -> IntStream.range(0, 3).forEach(boat -> plot(second, (4 + 2 * boat) * second, 250 * boat)));
+        List<Long> before = IntStream.range(0, 3)
+                .mapToObj(boat -> desk.picture.rows().id(rowNear((4 + 2 * boat) * 59, 250 * boat)))
+                .toList();
+        desk.failOver(60_000);
+
+        desk.play(
+                120,
+                200,
+                second -> IntStream.range(0, 3)
+                        .forEach(boat ->
+                                plot(second, (4 + 2 * boat) * 70, 250 * boat - (4 + 2 * boat) * (second - 70))));
+
+        for (int boat = 0; boat < 3; boat++) {
+            int row = rowNear((4 + 2 * boat) * 70, 250 * boat - (4 + 2 * boat) * 129);
+            assertThat(desk.picture.rows().formerly(row)).isEqualTo(TrackRows.idText(before.get(boat)));
+        }
     }
 
     @ParameterizedTest(name = "{0} at {1} m/s, then {2} m/s towards {3}")

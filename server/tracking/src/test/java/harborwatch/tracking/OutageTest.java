@@ -8,7 +8,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -192,7 +191,6 @@ class OutageTest {
         assertTrailIsNotBent(desk, 2, 70);
     }
 
-    @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
     void twoBoatsThatKeepTheirCoursesThroughAnOutageKeepTheirIds() {
         Desk desk = play(

@@ -50,7 +50,6 @@ public final class Corrections {
     private final Pair pair;
     private final Relics relics;
     private final Counterparts counterparts;
-    private final Muster muster;
 
     public Corrections(Tracks tracks, ScanQueue queue, Changes changes, Edges edges, Births births) {
         this.tracks = tracks;
@@ -61,7 +60,6 @@ public final class Corrections {
         clock = tracks.clock;
         pair = new Pair(tracks);
         counterparts = new Counterparts(tracks);
-        muster = new Muster(tracks, changes, edges);
         relics = new Relics(tracks, changes);
     }
 
@@ -84,12 +82,6 @@ public final class Corrections {
             seekHeir(track, removal);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
             watchSurvivor(track, removal);
-        }
-        if (removal.roll != null
-                && tracks.holds(track)
-                && !track.isGhost()
-                && !(Dormancy.holds(track) && muster.seeks(track, removal.roll))) {
-            removal.roll = null;
         }
     }
 

@@ -14,6 +14,7 @@ import harborwatch.tracking.pairs.Counterparts;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.rows.RowCodec;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.state.Meter;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Custody;
 import harborwatch.tracking.track.Removal;
@@ -61,7 +62,6 @@ public final class Ghosts {
     private final RowCodec codec;
     private final Counterparts counterparts;
     private final Inquiries inquiries;
-    private final RollCalls rollCalls;
     private final Int2ObjectMap<Message> messages = new Int2ObjectOpenHashMap<>();
     private final List<Track> announced = new ArrayList<>();
     private final IntArrayList knownSlots = new IntArrayList();
@@ -75,7 +75,6 @@ public final class Ghosts {
         final LongArrayList asked = new LongArrayList();
         final TrackRows rows = new TrackRows();
         final ByteWriter renewals = new ByteWriter();
-        final ByteWriter rollCalls = new ByteWriter(0);
         long radarsToldAwakeMs;
     }
 
@@ -89,7 +88,6 @@ public final class Ghosts {
         codec = new RowCodec(tracks);
         counterparts = new Counterparts(tracks);
         inquiries = new Inquiries(tracks);
-        rollCalls = new RollCalls(tracks);
     }
 
     /** Has the track's ghosts sent at the end of this step, and not only at its next review. */
@@ -112,13 +110,12 @@ public final class Ghosts {
         return inquiries.hasLiveNamesake(track);
     }
 
-    /** Asks the shards around the place of a dormant track which of their ships can have met its boat, and returns them. */
-    public int[] callRoll(Track dormant, double withinM) {
-        int[] shards = borders.neighboursAround(dormant, withinM);
-        for (int shard : shards) {
-            RollCalls.ask(dormant, messageFor(shard).rollCalls);
+    /** Shows a track, for a time, to every shard within a distance of where it was last seen. */
+    public void showAround(Track track, double withinM, long renewalMs) {
+        for (int shard : borders.neighboursAround(track, withinM)) {
+            write(track, shard, renewalMs);
+            tracks.meter.add(Meter.GHOST);
         }
-        return shards;
     }
 
     /** Call it after each review of one of our tracks, with the longest time to the next. */
@@ -179,11 +176,6 @@ public final class Ghosts {
             }
         }
         tracks.sensors.adoptRadars(in.getLastBlob());
-        rollCalls.accept(
-                neighbour,
-                new ByteReader(in.getLastBlob()),
-                messageFor(neighbour).rollCalls,
-                track -> write(track, neighbour, HIDDEN_RENEWAL_MS));
     }
 
     /** By neighbour. */
@@ -206,7 +198,6 @@ public final class Ghosts {
         var taken = new TreeMap<Integer, byte[]>();
         messages.forEach((neighbour, message) -> {
             if (message.rows.size() + message.withdrawn.size() + message.redirections.size() + message.asked.size() > 0
-                    || message.rollCalls.size() > 0
                     // A neighbour can get a misaligned radar's plots of ships that are far from its edge.
                     || (clock.awakeMs() - message.radarsToldAwakeMs >= RADARS_MS && tracks.sensors.isAnyTurned())) {
                 taken.put(neighbour, seal(message));
@@ -388,8 +379,7 @@ public final class Ghosts {
             message.radarsToldAwakeMs = clock.awakeMs();
             radars = tracks.sensors.writeRadars();
         }
-        out.putBlob(radars).putLastBlob(message.rollCalls.toBytes());
-        message.rollCalls.clear();
+        out.putLastBlob(radars);
         message.withdrawn.clear();
         message.redirections.clear();
         message.asked.clear();

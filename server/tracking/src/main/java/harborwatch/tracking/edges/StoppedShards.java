@@ -7,6 +7,7 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
 
 /**
  * A shard that has stopped can neither hand its tracks over nor end them, so they stay live for every reader. A new track
@@ -38,6 +39,7 @@ public final class StoppedShards {
     private final Borders borders;
     private final AwakeClock clock;
     private final Int2LongMap stoppedAtMs = new Int2LongOpenHashMap();
+    private final Int2LongMap lastStoppedAwakeMs = new Int2LongOpenHashMap();
     private final Position place = new Position();
     private long polledAwakeMs = -POLL_MS;
 
@@ -56,7 +58,16 @@ public final class StoppedShards {
                     .others()
                     .filter(other -> !territory.isReachable(other))
                     .forEach(other -> stoppedAtMs.putIfAbsent(other, clock.nowMs()));
+            stoppedAtMs.keySet().forEach((int shard) -> lastStoppedAwakeMs.put(shard, clock.awakeMs()));
         }
+    }
+
+    /** True if a shard within a distance of where a track was last seen is stopped, or lately was. */
+    public boolean wasAnyAround(Track track, double distanceM, long withinMs) {
+        return !lastStoppedAwakeMs.isEmpty()
+                && Arrays.stream(borders.neighboursAround(track, distanceM))
+                        .anyMatch(shard ->
+                                lastStoppedAwakeMs.getOrDefault(shard, Long.MIN_VALUE) > clock.awakeMs() - withinMs);
     }
 
     /** Call it when a track is first live. */

@@ -81,6 +81,11 @@ public final class Blindness {
                 && !Identities.isFresh(track, timeMs);
     }
 
+    /** True for a track that only waits for {@code Reacquisition} to find its ship. No search lists it. */
+    public static boolean isSought(Track track) {
+        return track.isIdInDoubt && Score.isHopeless(track);
+    }
+
     /** Call it before a report moves a track on. */
     public static void note(Track track, Report report, long nowMs) {
         track.hadOnlyStaleFixes = report.hasIdentity() && nowMs - report.timeMs > STALE_MS && holds(track, nowMs);

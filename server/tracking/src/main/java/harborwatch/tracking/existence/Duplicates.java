@@ -127,7 +127,7 @@ final class Duplicates {
         if (dormant != null && dormant.isGhost()) {
             edges.sendToMerge(track, dormant);
         } else if (dormant != null) {
-            dormant.wasGivenUp = dormant.doubts.wasAloneInOutage = false;
+            dormant.wasGivenUp = false;
             changes.mergeInto(track, dormant, true);
         }
         return dormant != null;

@@ -4,8 +4,6 @@ import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.geometry.Tiling;
 import harborwatch.tracking.state.Tracks;
-import harborwatch.tracking.track.Course;
-import harborwatch.tracking.track.Rival;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -35,7 +33,7 @@ final class Rivals {
                 shipsByTile
                         .computeIfAbsent(TILING.tileAt(track.latE7, track.lonE7), _ -> new ArrayList<>())
                         .add(track);
-                widestM = Math.max(widestM, Rival.reachM(Course.of(track), nowMs));
+                widestM = Math.max(widestM, Voyage.reachM(track, nowMs));
             }
         });
     }
@@ -50,23 +48,12 @@ final class Rivals {
         return tiles.longStream().anyMatch(tile -> anyReaches(tile, track));
     }
 
-    /** True if another ship can have come to any place that a track's own can. */
-    boolean mayMeet(Track track) {
-        Course own = Course.of(track);
-        double radiusM = widestM + Rival.reachM(own, nowMs);
-        TILING.cover(track.latE7, track.lonE7, radiusM, radiusM, tiles);
-        return tiles.longStream()
-                .mapToObj(tile -> shipsByTile.getOrDefault(tile, List.of()))
-                .flatMap(List::stream)
-                .anyMatch(other -> other != track && Rival.of(other).mayMeet(own, nowMs));
-    }
-
     private boolean anyReaches(long tile, Track track) {
         for (Track other : shipsByTile.getOrDefault(tile, List.of())) {
             if (other != track
                     && gap.between(place.latE7, place.lonE7, other.latE7, other.lonE7)
                                     .length()
-                            < Rival.reachM(Course.of(other), nowMs)) {
+                            < Voyage.reachM(other, nowMs)) {
                 return true;
             }
         }

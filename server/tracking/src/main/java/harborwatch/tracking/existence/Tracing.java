@@ -5,28 +5,26 @@ import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
-import harborwatch.tracking.track.Removal;
-import harborwatch.tracking.track.Roll;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * No trail may hold two objects' points. A nameless track that has gone unseen for long is found again by its place
- * alone, so it ends if a neighbour may have come to that place meanwhile. Its object then gets a new track.
+ * alone, so it ends if a neighbour may have come to that place meanwhile. Its object then gets a new track. After a downtime, {@link
+ * Reacquisition} may give that the old id.
  */
 public final class Tracing {
     /** A backlog can still bridge a shorter silence. None follows a downtime. */
     private static final long UNSEEN_MS = 50_000;
 
-    public static final long DOWNTIME_MS = 30_000;
+    static final long DOWNTIME_MS = 30_000;
     public static final long DISTINCT_MS = 20_000;
     private static final double ERRORS = 3;
     private static final double AT_ANCHOR_INTERVAL_S = 60;
@@ -49,8 +47,11 @@ public final class Tracing {
         this.clock = clock;
     }
 
-    /** The tracks at whose places another object may be found. Call it after a downtime, before any report. */
-    List<Track> inDoubt() {
+    /**
+     * The tracks at whose places another object may be found. Call it after a downtime, before any report. Another shard's ships are not
+     * known yet, so any of them may be there if {@code isNearAnEdge}.
+     */
+    List<Track> inDoubt(Predicate<Track> isNearAnEdge) {
         var survivors = new LongOpenHashSet();
         var unseen = new ArrayList<Track>();
         tracks.forEach(track -> {
@@ -64,33 +65,24 @@ public final class Tracing {
         unseen.removeIf(track -> survivors.contains(track.id));
         if (!unseen.isEmpty()) {
             var rivals = new Rivals(tracks, clock.nowMs());
-            unseen.removeIf(track -> !rivals.reach(track));
+            unseen.removeIf(track -> !rivals.reach(track) && !(mayBeSought(track) && isNearAnEdge.test(track)));
         }
         return unseen;
     }
 
-    /** Begins a {@code Muster} for each removed boat that may have turned unseen. Call it as {@link #inDoubt}. */
-    void noteRivalsOfTheEnded() {
-        var ended = new ArrayList<Track>();
-        tracks.forEach(track -> {
-            if (track.removal != null
-                    && !track.isGhost()
-                    && wasDown(track)
-                    && goesByPlace(track)
-                    && !isAtRest(track)
-                    && !track.isFlying()
-                    && !Dormancy.holds(track)) {
-                ended.add(track);
-            }
-        });
-        if (!ended.isEmpty()) {
-            var rivals = new Rivals(tracks, clock.nowMs());
-            for (Track track : ended) {
-                Removal removal = Objects.requireNonNull(track.removal);
-                track.doubts.wasAloneInOutage = removal.survivorId == 0 && !rivals.mayMeet(track);
-                removal.roll = new Roll();
-            }
-        }
+    /** True for a track that is left to {@link Reacquisition} if it cannot simply go on. */
+    boolean mayBeSought(Track track) {
+        return track.wasEverLive
+                && !track.isWithheld()
+                && wasDown(track)
+                && goesByPlace(track)
+                && isUnderWay(track)
+                && !isAtRest(track)
+                && clock.nowMs() - track.timeMs < Reacquisition.LONGEST_MS;
+    }
+
+    static boolean isUnderWay(Track track) {
+        return track.speedMps() > 2 * Tuning.AT_REST_MPS && !track.isFlying();
     }
 
     /** A downtime is no silence of a casualty that scans were seeing, unless a boat can have come to her place. Call it as {@link #inDoubt}. */
@@ -114,7 +106,7 @@ public final class Tracing {
         return clock.nowMs() - track.timeMs >= Blindness.UNSEEN_GAPS * track.usualGapMs && isOnlyAPlace(track);
     }
 
-    private static boolean isOnlyAPlace(Track track) {
+    static boolean isOnlyAPlace(Track track) {
         return !track.hasIdentity() && track.label == null && !track.isRelic() && !track.isInDistress();
     }
 

@@ -26,7 +26,7 @@ public final class Dormancy {
     /** From a boat's last plot before an outage to its first after, less the outage. */
     public static final long SOON_AFTER_MS = 15_000;
 
-    public static final long NEW_MS = 90_000;
+    private static final long NEW_MS = 90_000;
     /** Fewer plots do not tell an echo from a boat that happens to be passing its place. */
     public static final int HITS_TO_RESUME = 7;
 
@@ -69,9 +69,8 @@ public final class Dormancy {
 
         double errMps = Math.hypot(track.errMps, dormant.speedMps() < Tuning.AT_REST_MPS ? 0 : dormant.errMps);
         return mayCarryOn(track, dormant)
-                && ((missM(track, dormant) < reachM
-                                && Gaps.partingMps(track, dormant) < SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps)
-                        || (dormant.doubts.wasAloneInOutage && mayHaveTurned(track, dormant)));
+                && missM(track, dormant) < reachM
+                && Gaps.partingMps(track, dormant) < SAME_VELOCITY_MPS + VELOCITY_ERRORS * errMps;
     }
 
     private static boolean mayCarryOn(Track track, Track dormant) {
@@ -89,11 +88,6 @@ public final class Dormancy {
                 && track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS
                 && track.spanMs() < NEW_MS
                 && track.label == null;
-    }
-
-    /** True for a boat that is there as an outage ends, where one at its speed can have got to by turning. */
-    private static boolean mayHaveTurned(Track track, Track dormant) {
-        return track.birthMs - dormant.timeMs < dormant.downtimeMs + SOON_AFTER_MS && isWithinItsRun(track, dormant);
     }
 
     /** The two speeds must agree within their errors, and the higher may be the true one. */

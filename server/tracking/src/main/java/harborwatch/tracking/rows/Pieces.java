@@ -35,7 +35,7 @@ final class Pieces {
                 .with(70, new HeightState());
     }
 
-    /** What seldom changes, and is written only then. */
+    /** What seldom changes, and is written only then. Tag 82 has been used. */
     static Pieces ofNotes(Tracks tracks) {
         return new Pieces()
                 .with(1, new AlarmNotes())
@@ -44,7 +44,6 @@ final class Pieces {
                 .with(50, new Wake.Notes())
                 .with(80, new SplitNotes())
                 .with(81, new RelayNotes(tracks.relays.nameless))
-                .with(82, new MusterNotes())
                 .with(85, new Rounds.Notes())
                 .with(90, new Acquaintance.Notes());
     }

@@ -8,6 +8,7 @@ import harborwatch.tracking.track.Conditions;
 import harborwatch.tracking.track.Doubts;
 import harborwatch.tracking.track.Fields;
 import harborwatch.tracking.track.Leap;
+import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Part;
 import harborwatch.tracking.track.Passage;
 import harborwatch.tracking.track.StatePiece;
@@ -107,5 +108,6 @@ final class Standing implements StatePiece {
         track.passage = Passage.keep(track, fields);
         track.doubts.wasAloneInOutage = fields.flag(track.doubts.wasAloneInOutage);
         track.custody.cameFrom = (int) fields.whole(track.custody.cameFrom, Track.NONE);
+        MadeGood.keep(track, fields);
     }
 }

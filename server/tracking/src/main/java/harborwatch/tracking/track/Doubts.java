@@ -42,8 +42,13 @@ public final class Doubts {
     /** Until when its reports keep it on the screen; see {@code Steadiness}. */
     public long vouchedUntilAwakeMs;
 
-    /** It was suppressed or in distress in an outage, and no other ship could take its place; see {@code Dormancy} and {@code Casualties}. */
+    /** It was in distress in an outage, and no other ship could take its place; see {@code Casualties}. */
     public boolean wasAloneInOutage;
+
+    /** Its mean velocity over half a minute, as its row last said; see {@code MadeGood}. Both are zero if that is not known. */
+    public float madeGoodEastMps;
+
+    public float madeGoodNorthMps;
 
     /** Until when it is taken to lie among too many others to be long; see {@code Room}. */
     public long crowdedUntilAwakeMs;

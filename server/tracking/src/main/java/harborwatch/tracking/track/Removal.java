@@ -28,9 +28,6 @@ public final class Removal {
 
     public double northM;
 
-    /** Set while a {@code Muster} seeks its boat. */
-    public @Nullable Roll roll;
-
     public Removal(long removedId, long survivorId, int survivorShard, boolean isRelic) {
         this.removedId = removedId;
         this.survivorId = survivorId;

@@ -47,6 +47,7 @@ public enum FaultCase {
     CONTROLLER_LOST((stage, _) -> Quorums.loseController(stage)),
     SITE_LOST_AMID_CHANGE((stage, _) -> Quorums.loseSiteAmidChange(stage)),
     VOUCH_AFTER_POWER_CUT((stage, _) -> Quorums.vouchAfterPowerCut(stage)),
+    MINUTE_WITHOUT_MAJORITY(Quorums::loseMajorityForAMinute),
     AMID_MOVES((stage, _) -> Faults.killAmidMoves(stage)),
     AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
     AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),

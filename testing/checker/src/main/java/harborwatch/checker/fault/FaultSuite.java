@@ -81,7 +81,7 @@ public final class FaultSuite {
             stage.note("the load begins, at " + clock.instant());
             play(faultCase, stage);
             Report report = trial.finish(stage::isHealthy);
-            stage.conclude();
+            stage.conclude(report);
             if (!stage.refusalsExpected() && report.tally().timelyUnsavedShare() > MOST_UNSAVED) {
                 report.findings().add(Breach.TOO_MANY_REFUSED, report.tally()::toString);
             }

@@ -322,7 +322,7 @@ final class Faults {
         if (elections > 0) {
             stage.fail("overload caused " + elections + " elections");
         }
-        stage.afterReport(() -> stage.note(String.format(
+        stage.afterReport(_ -> stage.note(String.format(
                 Locale.ROOT,
                 "the flood was %.1f times what the cluster took of it; %s",
                 (double) tally.sent() / tally.count(Verdict.SAVED),

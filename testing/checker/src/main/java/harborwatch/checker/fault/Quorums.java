@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Sets;
 import harborwatch.checker.live.Access;
 import harborwatch.checker.live.Line;
+import harborwatch.checker.promise.Breach;
+import harborwatch.checker.score.IdScorer;
+import harborwatch.checker.score.Score;
 import harborwatch.client.HarborClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +31,8 @@ final class Quorums {
     private static final Pattern SHARD_CHANGES_VOTERS = Pattern.compile("changing voters group=\\d");
     private static final long LED_WITHIN_MS = 10_000;
     private static final long CHANGE_DUE_MS = 60_000;
+    private static final long SETTLED_MS = 40_000;
+    private static final long MINUTE_MS = 60_000;
 
     private Quorums() {}
 
@@ -107,6 +112,24 @@ final class Quorums {
         if (ships.isEmpty() || 100 * changed.size() > ships.size()) {
             stage.fail("the vouch gave new ids to " + changed);
         }
+    }
+
+    /** Two nodes of three are down for a minute. Ships with no name that held their course must keep their ids. */
+    static void loseMajorityForAMinute(Stage stage, int node) throws IOException, InterruptedException {
+        List<Integer> lost = stage.rig.nodesBut(node);
+        stage.sleepUntil(SETTLED_MS);
+        stage.outage(() -> {
+            stage.kill(lost);
+            Thread.sleep(MINUTE_MS);
+            stage.restart(lost);
+        });
+        Thread.sleep(IdScorer.JUDGED_AFTER_MS);
+        stage.afterReport(report -> report.scores().stream().map(Score::ids).forEach(ids -> {
+            stage.note(ids.toString());
+            if (!ids.areWellKept()) {
+                report.findings().add(Breach.IDS_LOST, ids::toString);
+            }
+        }));
     }
 
     private static void vouchFor(Stage stage, int node) throws IOException, InterruptedException {

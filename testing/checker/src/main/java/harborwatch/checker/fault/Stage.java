@@ -4,6 +4,7 @@ import harborwatch.checker.live.LiveCluster;
 import harborwatch.checker.promise.Breach;
 import harborwatch.checker.promise.Judge;
 import harborwatch.checker.run.NodeUsage;
+import harborwatch.checker.run.Report;
 import harborwatch.checker.run.Trial;
 import java.io.IOException;
 import java.util.BitSet;
@@ -35,7 +36,7 @@ final class Stage {
     private final BitSet outageSeconds = new BitSet();
     private final Set<Integer> victims = new TreeSet<>();
     private final Set<Integer> abandoned = new TreeSet<>();
-    private Runnable afterReport = () -> {};
+    private Consumer<Report> afterReport = _ -> {};
     private boolean refusalsExpected;
 
     /** Something done to the cluster. */
@@ -223,7 +224,7 @@ final class Stage {
     }
 
     /** Registers what can be said only once every answer is in. */
-    void afterReport(Runnable action) {
+    void afterReport(Consumer<Report> action) {
         afterReport = action;
     }
 
@@ -247,7 +248,7 @@ final class Stage {
         return rig.nodes().stream().filter(node -> !victims.contains(node));
     }
 
-    void conclude() {
-        afterReport.run();
+    void conclude(Report report) {
+        afterReport.accept(report);
     }
 }

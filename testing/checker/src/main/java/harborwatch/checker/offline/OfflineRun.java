@@ -59,6 +59,22 @@ public final class OfflineRun {
         return this;
     }
 
+    /** Stops the trackers for a time that is not scored. With a backlog, the feeds then send what they have held. */
+    public OfflineRun stop(int seconds, boolean withBacklog) {
+        nowMs += seconds * 1000L;
+        trackers.restartAll(nowMs);
+        step(_ -> {});
+        simulation.advanceTo(
+                nowMs,
+                held -> {
+                    if (withBacklog) {
+                        admit(new Packet(nowMs, held.rows(), held.objects(), held.errorsM(), held.repeat()));
+                    }
+                },
+                _ -> {});
+        return this;
+    }
+
     private void step(Consumer<Step> onlooker) {
         trackers.step(nowMs, step -> {
             scorer.published(step.changes(), step.lineage(), nowMs);

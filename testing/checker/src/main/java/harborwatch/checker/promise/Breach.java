@@ -20,6 +20,7 @@ public enum Breach {
     OVERDUE("an observation took over 100 s to be published"),
     TOO_MANY_REFUSED("over 1% of timely reports were not saved"),
     SHOWN_TWICE("an object was shown as two live tracks for over 10 s"),
+    IDS_LOST("an outage cost over 5% of steady ships their ids, or passed 0.1% of ids to others"),
     NO_SERVICE("the cluster did not do its job");
 
     private final String meaning;

@@ -211,10 +211,10 @@ final class Versions {
         return tracks.computeIfAbsent(track, (long _) -> new History());
     }
 
-    /** A hash of the fields that the JSON and the binary stream give exactly alike. */
+    /** A hash of the fields that the JSON and the binary stream give exactly alike. One that held a row back gives it a later {@code epoch}. */
     private static long contentOf(Updates updates, int row) {
         TrackRows rows = updates.tracks();
-        long hash = HashCommon.mix(updates.epoch() << 32
+        long hash = HashCommon.mix(updates.committedEpoch() << 32
                 ^ (long) updates.shard() << 8
                 ^ rows.status(row).ordinal());
         hash = HashCommon.mix(hash ^ rows.time(row));

@@ -54,6 +54,7 @@ public final class PictureScorer {
     private final Doubles doubles = new Doubles();
     private final ScreenScorer screen = new ScreenScorer();
     private final NameScorer names = new NameScorer();
+    private final IdScorer ids = new IdScorer();
     private final Classes classes;
 
     private final List<SeenTrack> appliedTo = new ArrayList<>();
@@ -144,6 +145,7 @@ public final class PictureScorer {
                 .filter(one -> one.track().status == Status.LIVE)
                 .toList();
         var sample = new Sample(truth, shown, grid);
+        ids.add(truth, onScreen);
         doubles.add(truth, sample, truth.timeMs() - startMs);
         for (int slot = 0; slot < truth.ids().length; slot++) {
             if (truth.ids()[slot] != Truth.NOBODY && careers.wasReported(truth.ids()[slot])) {
@@ -197,6 +199,7 @@ public final class PictureScorer {
                 careers.medianColdWaitS(),
                 screen.score(),
                 names.score(),
+                ids.score(),
                 classes.onScreen(),
                 classes.live());
     }

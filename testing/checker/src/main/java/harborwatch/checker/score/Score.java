@@ -38,6 +38,7 @@ public record Score(
         double secondsToLiveAtColdStart,
         Screen screen,
         Names names,
+        Ids ids,
         List<Figure> onScreenByClass,
         List<Figure> liveByClass) {
     static final int PROMISED_S = 10;
@@ -76,6 +77,29 @@ public record Score(
      * @param missing of the live tracks on objects that have been named, the share with no name
      */
     public record Names(int passed, double wrong, double missing) {}
+
+    /**
+     * What became of nameless vessels' ids in the run's outages.
+     *
+     * @param steady the vessels in open water that held their course and speed
+     * @param kept those of them that are on the screen under their old ids
+     * @param steadyPassed those of them whose ids are on another object
+     * @param followed all the vessels, however they moved
+     * @param wentOn those of them whose ids are on the screen
+     * @param passed those whose ids are on another object
+     */
+    public record Ids(int steady, int kept, int steadyPassed, int followed, int wentOn, int passed) {
+        /** The 0.1% that may pass is rounded up, since a small run has under a thousand ships. */
+        public boolean areWellKept() {
+            return steady > 0 && kept >= 0.95 * steady && steadyPassed <= Math.ceilDiv(steady, 1_000);
+        }
+
+        @Override
+        public String toString() {
+            return "of %d steady nameless ships' ids, %d were kept and %d passed to another; of all %d, %d went on and %d passed"
+                    .formatted(steady, kept, steadyPassed, followed, wentOn, passed);
+        }
+    }
 
     /** One line of the table. A figure that only informs has a limit of NaN. */
     public record Figure(String name, double value, boolean atLeast, double limit) {

@@ -220,6 +220,16 @@ class JudgeTest {
         assertThat(verdict()).containsExactly(Breach.STREAMS_DIFFER);
     }
 
+    @ParameterizedTest(name = "committed in epoch {0}")
+    @CsvSource({"1,false", "2,true"})
+    void judgesAnUpdateThatOneStreamHeldBackByTheEpochThatCommittedIt(long committedEpoch, boolean isCaught) {
+        Updates timely = update(TRACK, 1, Status.LIVE, 1);
+        to(first, timely);
+        to(second, new Updates(0, 3, timely.tracks(), timely.lineage(), committedEpoch));
+
+        assertThat(verdict()).isEqualTo(isCaught ? Set.of(Breach.STREAMS_DIFFER) : Set.of());
+    }
+
     @Test
     void catchesARepeatedVersion() {
         toBoth(update(TRACK, 5, Status.LIVE, 1));

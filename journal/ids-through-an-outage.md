@@ -1,0 +1,1 @@
+# Ids through an outage
