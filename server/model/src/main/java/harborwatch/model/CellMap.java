@@ -103,6 +103,31 @@ public final class CellMap {
         return owner == HASHED ? foundingOwner(leaf) : owner;
     }
 
+    /** Of each leaf. Neighbours in a batch mostly lie in one base cell, and are spared the search. */
+    public int[] ownersOf(long[] leaves) {
+        int[] found = new int[leaves.length];
+        long first = 0;
+        long end = 0;
+        int owner = 0;
+        for (int i = 0; i < leaves.length; i++) {
+            long place = CellSet.placeOf(leaves[i]);
+            if (place < first || place >= end) {
+                int piece = pieceAt(place);
+                owner = owners[piece];
+                first = starts[piece];
+                end = endOf(piece);
+                if (owner == HASHED) {
+                    Range baseCell = Range.of(Cells.parent(leaves[i], baseLevel));
+                    owner = foundingOwner(leaves[i]);
+                    first = Math.max(first, baseCell.first());
+                    end = Math.min(end, baseCell.end());
+                }
+            }
+            found[i] = owner;
+        }
+        return found;
+    }
+
     /** The one owner of a cell, or {@link #MIXED}. */
     public int ownerOfWhole(long cell) {
         Range range = Range.of(cell);

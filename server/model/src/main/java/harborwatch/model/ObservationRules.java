@@ -26,6 +26,7 @@ public final class ObservationRules {
     private static final Range ERR_ALT = new Range("err_alt_m", 0, 1_000_000);
     private static final Range SPEED = new Range("speed_mps", 0, 10_000);
     private static final Range COURSE = new Range("course_deg", -360, 360);
+    private static final long E7 = 10_000_000;
     private static final int KINDS = Kind.values().length;
 
     record Range(String field, long min, long max) {
@@ -45,6 +46,13 @@ public final class ObservationRules {
         void check(long value) {
             if (value < min || value > max) {
                 throw outside(Long.toString(value));
+            }
+        }
+
+        /** Without a division. */
+        void checkE7(int value) {
+            if (value < min * E7 || value > max * E7) {
+                check(Degrees.fromE7(value));
             }
         }
 
@@ -91,8 +99,8 @@ public final class ObservationRules {
     private static void enforceValues(Observations batch, int row) {
         SEQ.check(batch.seq[row]);
         TIME.check(batch.time[row]);
-        LAT.check(Degrees.fromE7(batch.latE7[row]));
-        LON.check(Degrees.fromE7(batch.lonE7[row]));
+        LAT.checkE7(batch.latE7[row]);
+        LON.checkE7(batch.lonE7[row]);
         ERR.check(batch.errM[row]);
         if (UntrackedReport.isBearing(batch, row)) {
             checkBearing(batch, row);

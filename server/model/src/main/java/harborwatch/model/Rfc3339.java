@@ -1,9 +1,9 @@
 package harborwatch.model;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.time.Instant;
 import java.time.format.DateTimeParseException;
 
 /** Times as text, in observations and in queries. */
@@ -22,7 +22,8 @@ public final class Rfc3339 {
      * @throws ArithmeticException if the time does not fit
      */
     public static long toMillis(String text) {
-        // The library's parser takes several times as long as all else in a line, so the usual form is only cut up for it.
+        // The library's parser takes several times as long as all else in a line, so the usual form is only cut up for
+        // it.
         int zone = SECONDS.length();
         if (text.startsWith(".", zone)) {
             do {

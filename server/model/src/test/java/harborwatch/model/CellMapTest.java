@@ -33,6 +33,7 @@ class CellMapTest {
                 expected[i] = new S2CellId(cell).contains(new S2CellId(leaves[i])) ? owner : expected[i];
             }
             assertThat(LongStream.of(leaves).mapToInt(map::ownerOf).toArray()).isEqualTo(expected);
+            assertThat(map.ownersOf(leaves)).isEqualTo(expected);
             assertThat(map.ownerOfWhole(cell)).isEqualTo(owner);
         }
         var out = new ByteWriter();

@@ -28,7 +28,9 @@ class Rfc3339Test {
                 text.replace(at, at + (random.nextInt(5) == 0 ? random.nextInt(5) : 1), stray);
             }
             String expected = outcome(Rfc3339::parseAny, text.toString());
-            assertThat(outcome(Rfc3339::toMillis, text.toString())).as("%s", text).isEqualTo(expected);
+            assertThat(outcome(Rfc3339::toMillis, text.toString()))
+                    .as("%s", text)
+                    .isEqualTo(expected);
             valid += expected.isEmpty() ? 0 : 1;
         }
         assertThat(valid).isBetween(20_000, 40_000);

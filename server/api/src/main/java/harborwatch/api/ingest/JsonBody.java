@@ -1,24 +1,25 @@
 package harborwatch.api.ingest;
 
+import com.google.common.primitives.Bytes;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationLines;
 import harborwatch.model.Observations;
 import harborwatch.model.UnknownKeys;
 import harborwatch.model.Verdict;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 
 /** JSON Lines. */
 final class JsonBody implements Body, ObservationLines.Listener {
-    private static final int SHORT_LINE_BYTES = 120;
+    private static final int SHORT_LINE_BYTES = 60;
+    private static final int LONG_LINE_BYTES = 240;
     /** Reading so little costs less than its request, and only its own shards need then be asked for its repeats. */
     private static final int SMALL_BYTES = 32 << 10;
 
     private final byte[] bytes;
     private final Observations batch = new Observations(0);
-    private final IntList lineOfRow = new IntArrayList();
+    private final IntArrayList lineOfRow = new IntArrayList();
     private final List<Refusal> refused = new ArrayList<>();
     private final ObservationLines lines;
     private final UnknownKeys unknown;
@@ -36,7 +37,11 @@ final class JsonBody implements Body, ObservationLines.Listener {
     public Submission read() {
         if (!isRead) {
             isRead = true;
-            batch.reserve(Math.min(bytes.length / SHORT_LINE_BYTES, ObservationFormat.MAX_PER_REQUEST));
+            // A sender's lines are much alike.
+            int lineBytes = Math.clamp(Bytes.indexOf(bytes, (byte) '\n'), SHORT_LINE_BYTES, LONG_LINE_BYTES);
+            int rows = Math.min(1 + (bytes.length + bytes.length / 8) / lineBytes, ObservationFormat.MAX_PER_REQUEST);
+            batch.reserve(rows);
+            lineOfRow.ensureCapacity(rows);
             lines.feed(bytes, 0, bytes.length);
             lines.finish();
         }

@@ -2,8 +2,7 @@ package harborwatch.api.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import com.google.common.primitives.Longs;
 
 /** Each of a sender's lanes has a queue, a window and a share of memory of its own, so that its flood holds up none of the others. */
 enum Lane {
@@ -19,12 +18,19 @@ enum Lane {
     private static final long OLD_AFTER_MS = 2_200;
 
     private static final int GLANCED_BYTES = 160;
-    private static final Pattern TIME = Pattern.compile("\"time\"\\s*:\\s*(\\d{13})");
+    private static final String TIME = "\"time\"";
+    private static final int TIME_DIGITS = 13;
 
     /** By the first time in a body of JSON. A wrong guess changes only whom the body waits with. */
     static Lane byAge(byte[] beginning, long nowMs) {
-        Matcher time = TIME.matcher(new String(beginning, 0, Math.min(beginning.length, GLANCED_BYTES), ISO_8859_1));
-        long ageMs = time.find() ? nowMs - Long.parseLong(time.group(1)) : 0;
+        String text = new String(beginning, 0, Math.min(beginning.length, GLANCED_BYTES), ISO_8859_1);
+        int key = text.indexOf(TIME);
+        int at = key < 0 ? text.length() : key + TIME.length();
+        while (at < text.length() && (text.charAt(at) == ':' || text.charAt(at) <= ' ')) {
+            at++;
+        }
+        Long time = at + TIME_DIGITS > text.length() ? null : Longs.tryParse(text.substring(at, at + TIME_DIGITS));
+        long ageMs = time == null || time < 0 ? 0 : nowMs - time;
         return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < OLD_AFTER_MS ? REPEATS : BACKLOG;
     }
 

@@ -1,12 +1,10 @@
 package harborwatch.stream.gateway;
 
 import harborwatch.model.Observations;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 
 /**
  * The rows of a request that go to one shard.
@@ -37,42 +35,41 @@ record Part(
     }
 
     /** Divides the rows by shard and keeps their order, so that a sensor's packet stays together. */
-    List<Part> split(IntUnaryOperator shardOfRow) {
-        var rowsByShard = new Int2ObjectRBTreeMap<IntArrayList>();
-        int runShard = NO_SHARD;
-        var run = new IntArrayList();
-        for (int row = 0; row < observations.size(); row++) {
-            int target = shardOfRow.applyAsInt(row);
-            if (target == NO_SHARD) {
-                continue;
-            }
-            if (target != runShard) {
-                runShard = target;
-                run = rowsByShard.computeIfAbsent(target, _ -> new IntArrayList());
-            }
-            run.add(row);
+    List<Part> split(int[] shardOfRow) {
+        int highest = NO_SHARD;
+        for (int target : shardOfRow) {
+            highest = Math.max(highest, target);
         }
-        var parts = new ArrayList<Part>(rowsByShard.size());
-        for (Int2ObjectMap.Entry<IntArrayList> shardRows : rowsByShard.int2ObjectEntrySet()) {
-            parts.add(select(shardRows));
+        // By shard, after those that are left out.
+        int[] counts = new int[highest - NO_SHARD + 1];
+        for (int target : shardOfRow) {
+            counts[target - NO_SHARD]++;
         }
-        return parts;
+        if (highest != NO_SHARD && counts[highest - NO_SHARD] == shardOfRow.length) {
+            return List.of(new Part(request, highest, observations, leaves, requestRows, doubtedUntil));
+        }
+        int[][] rows = new int[counts.length][];
+        Arrays.setAll(rows, at -> counts[at] == 0 ? IntArrays.EMPTY_ARRAY : new int[counts[at]]);
+        for (int row = shardOfRow.length - 1; row >= 0; row--) {
+            int at = shardOfRow[row] - NO_SHARD;
+            rows[at][--counts[at]] = row;
+        }
+        var parts = new ArrayList<Part>();
+        for (int target = 0; target <= highest; target++) {
+            if (rows[target - NO_SHARD].length > 0) {
+                parts.add(select(target, rows[target - NO_SHARD]));
+            }
+        }
+        return List.copyOf(parts);
     }
 
-    private Part select(Int2ObjectMap.Entry<IntArrayList> shardRows) {
-        IntArrayList rows = shardRows.getValue();
-        if (rows.size() == observations.size()) {
-            return new Part(request, shardRows.getIntKey(), observations, leaves, requestRows, doubtedUntil);
+    private Part select(int target, int[] rows) {
+        long[] chosenLeaves = new long[rows.length];
+        int[] chosenRequestRows = new int[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            chosenLeaves[i] = leaves[rows[i]];
+            chosenRequestRows[i] = requestRows[rows[i]];
         }
-        Observations chosen = observations.pick(rows.toIntArray());
-        long[] chosenLeaves = new long[rows.size()];
-        int[] chosenRequestRows = new int[rows.size()];
-        for (int i = 0; i < rows.size(); i++) {
-            int row = rows.getInt(i);
-
-            chosenLeaves[i] = leaves[row];
-            chosenRequestRows[i] = requestRows[row];
-        }
-        return new Part(request, shardRows.getIntKey(), chosen, chosenLeaves, chosenRequestRows, doubtedUntil);
+        return new Part(request, target, observations.pick(rows), chosenLeaves, chosenRequestRows, doubtedUntil);
     }
 }

@@ -117,11 +117,10 @@ public final class Router {
         for (int row = 0; row < rows.length; row++) {
             rows[row] = row;
         }
-        CellMap cells = directory.cells();
         var request = new Request(
                 sender, isResent, deadline, nowMs() - waitedMs, nowMs() + PATIENCE_MS, new ObservationIds());
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, Part.NO_DOUBT);
-        start(request, whole.split(row -> cells.ownerOf(leaves[row])));
+        start(request, whole.split(directory.cells().ownersOf(leaves)));
         CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
         var _ = outcome.whenComplete((_, _) -> request.result.cancel(false));
         return outcome;
@@ -321,7 +320,7 @@ public final class Router {
                 targets[answered.rows()[i]] = Answered.redirectTarget(answered.answers()[i]);
             }
         }
-        return part.split(row -> targets[row]);
+        return part.split(targets);
     }
 
     private long nowMs() {

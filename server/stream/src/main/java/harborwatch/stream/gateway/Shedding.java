@@ -51,7 +51,9 @@ record Shedding(RepeatFinder repeats, Consumer<Part> send, Consumer<Part> hold) 
     }
 
     private static void pass(Part part, IntPredicate isChosen, Consumer<Part> next) {
-        List<Part> chosen = part.split(row -> isChosen.test(row) ? part.shard() : Part.NO_SHARD);
+        List<Part> chosen = part.split(IntStream.range(0, part.leaves().length)
+                .map(row -> isChosen.test(row) ? part.shard() : Part.NO_SHARD)
+                .toArray());
         part.request().open(chosen.size());
         chosen.forEach(next);
     }
