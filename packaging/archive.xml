@@ -13,6 +13,7 @@
         <include>LICENSE</include>
         <include>testing/audit/README.md</include>
         <include>docs/**</include>
+        <include>examples/**</include>
         <include>journal/**</include>
         <include>monitoring/**</include>
         <include>packaging/*.service</include>

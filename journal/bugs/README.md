@@ -1,6 +1,6 @@
 # Bugs
 
-There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
 
 ## Saved data
 
@@ -512,6 +512,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [boats-track-flies-off-with-drone](boats-track-flies-off-with-drone.md) | A boat's track passes to the echo of the drone that followed it, and stays live beside it | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
 | [cell-move-forgets-closed-areas](cell-move-forgets-closed-areas.md) | A ship's id could pass to a neighbour if its cell moved while overload had closed the area | fixed |
+| [clutter-leads-cars-out-of-a-mask](clutter-leads-cars-out-of-a-mask.md) | Sea clutter beside a masked road brings its cars to the screen | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
 | [corrected-ship-shown-twice-after-reboot](corrected-ship-shown-twice-after-reboot.md) | After a restart of all nodes, a corrected ship that has crossed a shard's edge is shown a second time under its own MMSI | fixed |
 | [correction-lost-in-a-crowd](correction-lost-in-a-crowd.md) | After an outage of over 30 s, an ended nameless boat was shown again if its last velocity was wrong, over 12 ships were near, or it turned into another shard beside one | fixed |
@@ -926,6 +927,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
 | [pointer-position-goes-stale](pointer-position-goes-stale.md) | The pointer's position stayed as it was when a search moved the map | fixed |
+| [positions-as-people-write-them](positions-as-people-write-them.md) | The console misreads a longitude that lacks a nought, and refuses many usual ways to write a position | fixed |
 | [reload-fails-while-node-is-dead](reload-fails-while-node-is-dead.md) | A reload shows the browser's error page while the console's node is dead | fixed |
 | [replaced-text-shown-as-cancelled](replaced-text-shown-as-cancelled.md) | The console marked a ship's text of a fire as cancelled when she sent a further one | fixed |
 | [ruler-loses-merged-and-slow-ends](ruler-loses-merged-and-slow-ends.md) | The ruler loses its reading when an end is merged, or reports once a minute | fixed |

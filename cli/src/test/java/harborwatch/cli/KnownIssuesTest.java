@@ -85,20 +85,18 @@ final class KnownIssuesTest {
     }
 
     @Test
-    void theReadmeEndsWithTheKnownIssues() throws IOException {
-        Function<Bug, String> line = bug -> "- %s ([more](journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
-        String readme = Files.readString(ROOT.resolve("README.md"));
+    void theKnownIssuesAreUpToDate() throws IOException {
+        Function<Bug, String> line = bug -> "- %s ([more](../journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
 
-        check("README.md", """
-                %s## Known issues
+        check("docs/known-issues.md", """
+                # Known issues
 
                 These bugs are open, the worst kinds first. Each link gives what is known of the cause, and names the test that shows it, if there is one.
                 %s
-                ### What cannot be fixed
+                ## What cannot be fixed
 
                 %s""".formatted(
-                        readme.substring(0, readme.indexOf("## Known issues")),
-                        byKind(inState("open").toList(), "###", "", line),
+                        byKind(inState("open").toList(), "", line),
                         inState("unavoidable").map(line).collect(joining())));
     }
 
@@ -110,9 +108,9 @@ final class KnownIssuesTest {
         check("journal/bugs/README.md", """
                 # Bugs
 
-                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
                 %s""".formatted(
-                        byKind(bugs, "##", "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
+                        byKind(bugs, "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
     }
 
     private boolean isShown(Bug bug) {
@@ -136,14 +134,14 @@ final class KnownIssuesTest {
         return bugs.stream().filter(bug -> bug.state.equals(state));
     }
 
-    private static String byKind(List<Bug> listed, String level, String tableHead, Function<Bug, String> line) {
+    private static String byKind(List<Bug> listed, String tableHead, Function<Bug, String> line) {
         var text = new StringBuilder();
         KINDS.forEach((kind, heading) -> {
             String lines = listed.stream()
                     .filter(bug -> bug.kind.equals(kind))
                     .map(line)
                     .collect(joining());
-            text.append(lines.isEmpty() ? "" : "\n" + level + " " + heading + "\n\n" + tableHead + lines);
+            text.append(lines.isEmpty() ? "" : "\n## " + heading + "\n\n" + tableHead + lines);
         });
         return text.toString();
     }
