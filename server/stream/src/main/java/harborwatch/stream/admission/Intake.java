@@ -40,7 +40,7 @@ public final class Intake {
 
     private final Queues queues = new Queues();
     private final Transit transit = new Transit();
-    private final Pace pace = new Pace();
+    private final Pace pace;
     private final Shortfall shortfall = new Shortfall();
     private final Planner planner;
     /** That of the step which is under way. */
@@ -61,6 +61,7 @@ public final class Intake {
      * @param wasShort whether the last worker's shortage was lasting, so that this one need not wait for a long queue to tell it
      */
     public Intake(long nowMs, long logTime, Supplier<TrackRows> committedTracks, boolean wasShort) {
+        pace = new Pace(!wasShort && committedTracks.get().size() > 0);
         planner = new Planner(committedTracks, pace, nowMs);
         steppedAtMs = nowMs;
         admittedAtLogTime = logTime;
@@ -141,7 +142,7 @@ public final class Intake {
     /** Takes the rows for the next step, and those that it is to refuse. */
     public List<Slice> takeStep(Ahead ahead, long nowMs) {
         boolean wasShort = isShort();
-        if (ahead.areDisksFull || isFlooded(nowMs)) {
+        if (ahead.areDisksFull || (!pace.isTakingOver() && isFlooded(nowMs))) {
             shortfall.onLasting(nowMs);
         }
         if (planner.isDue(nowMs) || isShort() != wasShort) {
@@ -168,7 +169,7 @@ public final class Intake {
             pace.onStep(new Pace.Step(rows, turn.newRows, tracksBorn, work, tookMs), elapsedMs, backloggedMs > 0);
             long gapMs = Math.clamp(elapsedMs, 1, Pace.LONGEST_GAP_MS);
             backloggedMs = !isEmpty() ? backloggedMs + (backloggedMs > 0 ? gapMs : 1) : 0;
-            if (turn.refusedRows > 0) {
+            if (turn.refusedRows > 0 && !pace.isTakingOver()) {
                 shortfall.onRefused(turn.refusedRows / Math.min(pace.bestCapacity(), 2 * pace.steadyCapacity()), nowMs);
             } else if (plan().thinning().isEmpty() && !isBehind()) {
                 shortfall.onCalm(gapMs);

@@ -25,6 +25,8 @@ final class Pace {
     private static final double SLOW_STEP_MS = 250;
     private static final long MEASURED_AFTER_MS = 200;
     private static final long WARM_AFTER_MS = 4_500;
+    /** For so long a successor is still reading its tracks, and a report costs it several times what it soon will. */
+    private static final long TAKING_OVER_MS = 2_000;
 
     /** @param rows those that were admitted, of which {@code newRows} were likely to start tracks */
     record Step(int rows, int newRows, long births, Work work, double tookMs) {}
@@ -48,9 +50,16 @@ final class Pace {
     /** Since it first caught up with its tracks. */
     private long knownForMs;
 
+    private long takingOverMs;
+
+    Pace(boolean takesOver) {
+        takingOverMs = takesOver ? TAKING_OVER_MS : 0;
+    }
+
     /** A worker that {@code wasBehind} had no use for the time between its steps either. */
     void onStep(Step step, long elapsedMs, boolean wasBehind) {
         long gapMs = Math.min(elapsedMs, LONGEST_GAP_MS);
+        takingOverMs -= gapMs;
         double kept = StrictMath.exp(-gapMs / MEMORY_MS);
         double tookMs = Math.min(step.tookMs, 2.0 * LONGEST_GAP_MS);
         rows = rows * kept + step.rows;
@@ -90,9 +99,14 @@ final class Pace {
 
     /** For the next seconds. A slow spell may pass, and cold code is cured by running it. */
     double expectedCapacity() {
-        return workedMs < MEASURED_AFTER_MS
+        return workedMs < MEASURED_AFTER_MS || isTakingOver()
                 ? Double.MAX_VALUE
                 : (capacity() + Math.max(best, steadyCapacity() / 2)) / 2 * (isWarm() ? 1 : COLD_OPTIMISM);
+    }
+
+    /** Its pace then foretells nothing. */
+    boolean isTakingOver() {
+        return takingOverMs > 0;
     }
 
     boolean isWarm() {

@@ -513,6 +513,6 @@ final class Worker {
                 Math.max(
                         context.publishingLagMs().getAsLong(),
                         excess.lagMs(context.directory().readersLagMs(), context.monotonicMs())),
-                Math.max(deliveryMs - HARMLESS_DELIVERY_LAG_MS, Math.min(deliveryMs, HARMLESS_DELIVERY_LAG_MS)));
+                deliveryMs - HARMLESS_DELIVERY_LAG_MS);
     }
 }

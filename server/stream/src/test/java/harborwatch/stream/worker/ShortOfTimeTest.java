@@ -66,6 +66,36 @@ class ShortOfTimeTest {
         assertThat(rig.refused()).isZero();
     }
 
+    /** As in a national flush: a report costs the successor six times as much for a second and a half. */
+    @Test
+    void norByTheReadingOfItsTracks() {
+        rig.slowness = 0.1;
+        Feed live = rig.feed(300, 0, 3).at(20_000);
+        rig.run(15_000);
+        rig.feed(300, 0, 3).at(35_000).sentBy(live).ageMs = 20_000;
+        rig.takeOverAfter(500);
+        rig.slowness = 0.6;
+        rig.run(1_500);
+        rig.slowness = 0.1;
+        rig.run(6_000);
+
+        assertThat(rig.refused()).isZero();
+        assertThat(rig.longestWaitMs()).isLessThan(2_600);
+    }
+
+    /** The views of a node with many screens are often so late. */
+    @Test
+    void aShortWorkerDoesNotRestForViewsThatAreInTime() {
+        rig.laterRowsPerBirth = 0;
+        rig.shard.deliveryLagMs = 400;
+        rig.coast(10, 0, 1).forEach(radar -> radar.at(0.2 * LoadRig.CAPACITY));
+        rig.run(8_000);
+        rig.resetCounts();
+        rig.run(10_000);
+
+        assertThat(rig.saved()).isGreaterThan(80_000);
+    }
+
     /** Finding the ships takes the worker some seconds, and its code is three times slower at first. */
     @ParameterizedTest
     @ValueSource(ints = {800, 1_500})
