@@ -145,6 +145,19 @@ final class Accounts {
         }
     }
 
+    /** For a packet as it leaves. A sensor repeats some of its reports by itself, and an earlier refusal of one then does not count. */
+    void sending(Observations rows, long dueMs) {
+        Account account = accountOf(rows.sensor[0]);
+        synchronized (account) {
+            for (int row = 0; row < rows.size(); row++) {
+                int slot = Tape.slotOf(rows.seq[row]);
+                if (slot % TIMED_ONE_IN == 0 && account.answers[slot] == REFUSED) {
+                    account.resentAtMs.put(slot, (int) dueMs);
+                }
+            }
+        }
+    }
+
     void seen(Batch batch) {
         long seenMs = System.currentTimeMillis() - startMs;
         synchronized (this) {

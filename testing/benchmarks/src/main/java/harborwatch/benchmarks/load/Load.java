@@ -227,6 +227,7 @@ public final class Load implements Callable<Integer> {
     private static Sending plainly(PlainSensors sensors, Accounts accounts) {
         return (packet, dueMs, onLeaving, onSettled) -> Thread.startVirtualThread(() -> {
             onLeaving.run();
+            accounts.sending(packet, dueMs);
             sensors.send(packet, accounts::answered, (rows, resendAtMs) -> accounts.refused(rows, dueMs, resendAtMs));
             onSettled.run();
         });
