@@ -63,7 +63,6 @@ public final class IngestEndpoints implements Endpoints {
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
-    private static final String RETRY_IN_A_FLOOD_AFTER_S = "3";
     private static final String TURN = "turn";
     private static final String TURN_AT_MS = "turnAtMs";
 
@@ -259,7 +258,7 @@ public final class IngestEndpoints implements Endpoints {
                     && Throwables.getRootCause(failure) instanceof ApiException refusal
                     && refusal.status() == 429
                     && !Replies.isOver(request)) {
-                request.response().putHeader(HttpHeaders.RETRY_AFTER, RETRY_IN_A_FLOOD_AFTER_S);
+                request.response().putHeader(HttpHeaders.RETRY_AFTER, Integer.toString(Lane.OLD_AFTER_S));
             }
             request.fail(failure);
         }
@@ -290,7 +289,7 @@ public final class IngestEndpoints implements Endpoints {
         private CompletableFuture<Verdicts> onTurn(Turn turn) {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
-            boolean mayBeOverdue = lane == Lane.BACKLOG && isResending();
+            boolean mayBeOverdue = lane != Lane.LIVE && !isResent(request) && isResending();
             boolean givesWay = mayBeOverdue || (lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender)));
             if (pass != null && !givesWay && !ended.isDone() && !memory.isOverBudget()) {
                 return submit(

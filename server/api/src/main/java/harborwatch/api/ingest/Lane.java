@@ -15,7 +15,7 @@ enum Lane {
 
     // Between these, a body is most likely resent after a timeout.
     private static final long LIVE_FOR_MS = 1_400;
-    private static final long OLD_AFTER_MS = 2_200;
+    static final int OLD_AFTER_S = 3;
 
     private static final int GLANCED_BYTES = 160;
     private static final String TIME = "\"time\"";
@@ -31,7 +31,7 @@ enum Lane {
         }
         Long time = at + TIME_DIGITS > text.length() ? null : Longs.tryParse(text.substring(at, at + TIME_DIGITS));
         long ageMs = time == null || time < 0 ? 0 : nowMs - time;
-        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < OLD_AFTER_MS ? REPEATS : BACKLOG;
+        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < 1_000 * OLD_AFTER_S ? REPEATS : BACKLOG;
     }
 
     @SuppressWarnings("EnumOrdinal") // It only tells them apart.
