@@ -9,12 +9,18 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -98,6 +104,46 @@ final class ManualTest {
                             .isTrue();
                 } while (!alert.path("identity").asString("").equals(identity));
             }
+        } finally {
+            folder.delete();
+        }
+    }
+
+    @Test
+    void theNodeTakesEveryExampleInItsOpenApiDescription() throws Exception {
+        var folder = ClusterFolder.create(path, List.of(ClusterFolder.Host.LOCAL), FreePorts.base(), Map.of());
+        try (var cluster = new LocalCluster(folder, _ -> {});
+                var http = HttpClient.newHttpClient()) {
+            cluster.startAll();
+            cluster.awaitReady();
+            URI node = folder.urls().getFirst();
+            var signed = HttpRequest.newBuilder()
+                    .header(
+                            "Authorization",
+                            "Bearer " + Files.readString(folder.adminToken()).strip());
+            String description = http.send(
+                            signed.uri(node.resolve("/v1/openapi.json")).build(), BodyHandlers.ofString())
+                    .body();
+            int tried = 0;
+            for (var route : Json.MAPPER.readTree(description).required("paths").properties()) {
+                for (var operation : route.getValue().properties()) {
+                    for (JsonNode example :
+                            operation.getValue().path("requestBody").findValues("example")) {
+                        var request = signed.uri(node.resolve(route.getKey().replaceAll("\\{\\w+}", "7f3a01c2")))
+                                .method(
+                                        operation.getKey().toUpperCase(Locale.ROOT),
+                                        BodyPublishers.ofString(example.toString()));
+                        var reply = http.send(request.build(), BodyHandlers.ofString());
+                        // The tracks and alerts that they name are made up.
+                        assertThat(reply.statusCode())
+                                .as("%s: %s", route.getKey(), reply.body())
+                                .isIn(200, 201, 404);
+                        assertThat(reply.body()).doesNotContain("unknown_keys", "invalid");
+                        tried++;
+                    }
+                }
+            }
+            assertThat(tried).isGreaterThan(10);
         } finally {
             folder.delete();
         }

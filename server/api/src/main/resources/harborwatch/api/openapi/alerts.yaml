@@ -98,6 +98,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {action: acknowledge, version: 1, note: Calling her on 16}
             schema:
               type: object
               required: [action]
@@ -167,6 +168,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {text: Boarded at noon, for_s: 3600}
             schema:
               type: object
               required: [text]
@@ -204,6 +206,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {corners: [[23.0, 39.0], [23.5, 39.0], [23.5, 39.4], [23.0, 39.4]]}
             schema: {type: object, required: [corners], additionalProperties: false, properties: {corners: {$ref: '#/components/schemas/Corners'}}}
       responses:
         '200': {description: All of them., content: {application/json: {schema: {$ref: '#/components/schemas/Sectors'}}}}

@@ -16,6 +16,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {bbox: [23.1, 39.0, 23.3, 39.2], from: 1714554000000, to: 1714557600000, note: Collision off the north mole}
             schema:
               type: object
               required: [bbox, from, to]

@@ -54,6 +54,7 @@ paths:
         required: true
         content:
           application/x-ndjson:
+            example: {sensor: ais-03, seq: 4410, time: 1799100903120, lat: 39.10409, lon: 23.2099, identity: 'mmsi:240000123', speed_mps: 6.2, course_deg: 84}
             schema: {$ref: '#/components/schemas/Observation'}
           application/vnd.harborwatch.observations:
             schema: {type: string, format: binary}
@@ -262,6 +263,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {sensor: radar-07, action: mute}
             schema:
               type: object
               required: [sensor, action]
@@ -301,6 +303,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {name: North cape, role: sensor, sensors: ['cape*']}
             schema:
               type: object
               required: [name, role]

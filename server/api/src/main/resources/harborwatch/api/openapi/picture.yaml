@@ -117,6 +117,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {action: identify, track: 7f3a01c2, identity: 'mmsi:240000123'}
             schema:
               type: object
               required: [action, track]

@@ -10,6 +10,7 @@ paths:
         required: true
         content:
           application/json:
+            example: {names: [{identity: 'mmsi:240000123', name: ARGO, callsign: SVAB7, length_m: 112}]}
             schema:
               type: object
               required: [names]

@@ -61,7 +61,15 @@ paths:
         - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Zone'}}}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example:
+              type: Feature
+              geometry: {type: LineString, coordinates: [[23.20, 39.10], [23.31, 39.16]]}
+              properties: {name: North cable, radius_m: 500, rules: [{'on': dwell, after_s: 120, under_mps: 1.5, kinds: [vessel]}]}
+            schema: {$ref: '#/components/schemas/Zone'}
       responses:
         '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
         default: {$ref: '#/components/responses/Error'}
@@ -106,7 +114,12 @@ paths:
         - {name: conditional, in: query, deprecated: true, description: It has no effect., schema: {type: boolean}}
         - {name: If-Match, in: header, description: 'The `ETag` that was read. If it has changed since, the answer is 412.', schema: {type: string}}
         - {name: If-None-Match, in: header, description: 'With `*`, the answer is 412 if this would replace another.', schema: {type: string}}
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/WatchList'}}}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {name: Detained, priority: alarm, entries: [{identity: 'mmsi:240000123', reason: Must not leave port}]}
+            schema: {$ref: '#/components/schemas/WatchList'}
       responses:
         '200': {description: Every later observation is judged by it., content: {application/json: {schema: {$ref: '#/components/schemas/SavedOrders'}}}}
         default: {$ref: '#/components/responses/Error'}
