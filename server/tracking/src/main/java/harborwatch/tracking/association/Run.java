@@ -59,7 +59,7 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
     @Nullable
     Run with(Stray next, double east, double north) {
         double seconds = next.secondsAfter(last);
-        double noise = noise(seconds + (before != null && plots == 2 ? last.secondsAfter(before.last) : 0));
+        double noise = noise(seconds);
         Measurement place = next.error(new Measurement(), east, north).widenAlong(belief.u, belief.v, next.mistiming());
         Gaussian moved = belief.copy();
         double cost = moved.take(seconds, noise, place) + EITHER_COST;
@@ -77,9 +77,24 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
         return new Run(this, next, moved, plots + 1, score + next.oddsAfter(last) - cost);
     }
 
-    /** A quick test of whether a stray is too far from the line through two later ones to be of their run. */
-    static boolean isOffLine(double missSquared, double variance, double speedMps, double seconds) {
-        return missSquared > GATE_SQUARED * (variance + square(turnMps2(speedMps) * square(seconds) / 4));
+    /** A quick test of a miss, by a variance of both axes together. */
+    static boolean fits(double missSquared, double variance) {
+        return missSquared <= GATE_SQUARED * variance;
+    }
+
+    /** How far a turn takes an object off the line between where it is at two moments. */
+    static double bendM(double speedMps, double seconds) {
+        return turnMps2(speedMps) * square(seconds) / 4;
+    }
+
+    /** False if one more stray, given the way to that, is sure not to fit. */
+    boolean mayReach(Stray next, double east, double north) {
+        double seconds = next.secondsAfter(last);
+        double variance = belief.xx + belief.yy + square(seconds) * (belief.uu + belief.vv)
+                + 2 * seconds * (belief.xu + belief.yv)
+                + noise(seconds) * seconds * square(seconds)
+                + next.variance() + next.mistiming() * square(speedMps());
+        return fits(square(east - belief.x - seconds * belief.u) + square(north - belief.y - seconds * belief.v), variance);
     }
 
     /** Several sensors' first plots of several ships can line up, so one must have seen it again. */
@@ -148,7 +163,8 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
 
     /** The density of a white noise that moves it as far in some seconds as a turn does. */
     private double noise(double seconds) {
-        return square(turnMps2(speedMps())) * Math.max(seconds, 2);
+        double turningS = seconds + (before != null && plots == 2 ? last.secondsAfter(before.last) : 0);
+        return square(turnMps2(speedMps())) * Math.max(turningS, 2);
     }
 
     private static double turnMps2(double speedMps) {

@@ -1,5 +1,6 @@
 package harborwatch.tracking.association;
 
+import harborwatch.tracking.track.Track;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
@@ -92,6 +93,16 @@ final class Strays {
             count += (isWithin & -ageMs & (ageMs - horizonMs)) >>> 31;
         }
         return count;
+    }
+
+    /** Reads the tracks of some; see {@code Prefetch}. */
+    int fetch(int[] chosen, int count) {
+        int sum = 0;
+        for (int i = 0; i < Math.min(count, Runs.MOST_COMPARED); i++) {
+            Track track = strays[chosen[i]].track;
+            sum += track == null ? 0 : track.fetchEstimate();
+        }
+        return sum;
     }
 
     int latE7(int stray) {

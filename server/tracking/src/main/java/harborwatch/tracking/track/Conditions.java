@@ -28,9 +28,8 @@ public final class Conditions {
 
     /** Call it when a plot has moved a track on. Drops what its ship said before it fell silent, once its motion disproves that. */
     public static void check(Track track) {
-        Course said = track.transponder.fix;
+        Course said = statesAny(track.condition) ? track.transponder.fix : null;
         if (said == null
-                || !statesAny(track.condition)
                 || track.timeMs - Math.max(track.conditionTimeMs, track.transponder.spokeMs) < SILENT_MS
                 || track.speedMps() < Motion.ANCHORED_MPS / 2 + 2 * track.errMps) {
             return;
