@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ships on a grid, 300 m apart, whose rows come in no order. */
 class LargeTakeoverTest {
@@ -51,6 +53,21 @@ class LargeTakeoverTest {
         assertThat(tracker.fleet().craft(9)).isNotNull();
         tracker.restate(table.rows().identity(11), NOW_MS);
         assertThat(tracker.finishStep(NOW_MS).changes().id(0)).isEqualTo(12);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25000, 500, false", "25000, 2500, true", "60000, 10000, false"})
+    void aFlushHasAllReadAtOnceUnlessThatWouldTakeLong(int ships, int reports, boolean readsAll) {
+        Tracker tracker = takenOver(table(ships));
+        var plots = new Observations();
+        for (int ship = 0; ship < reports; ship++) {
+            int row = plots.add("radar", ship, NOW_MS + ship / 500, latE7(ship % 500), lonE7(ship % 500));
+            plots.errM[row] = 10;
+        }
+        tracker.observe(plots, NOW_MS);
+        var _ = tracker.finishStep(NOW_MS);
+
+        assertThat(tracker.unreadTracks() == 0).isEqualTo(readsAll);
     }
 
     /** The table still has them, until their release is committed. */

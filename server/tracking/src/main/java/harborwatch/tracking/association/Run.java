@@ -90,11 +90,15 @@ record Run(@Nullable Run before, Stray last, Gaussian belief, int plots, double 
     /** False if one more stray, given the way to that, is sure not to fit. */
     boolean mayReach(Stray next, double east, double north) {
         double seconds = next.secondsAfter(last);
-        double variance = belief.xx + belief.yy + square(seconds) * (belief.uu + belief.vv)
+        double variance = belief.xx
+                + belief.yy
+                + square(seconds) * (belief.uu + belief.vv)
                 + 2 * seconds * (belief.xu + belief.yv)
                 + noise(seconds) * seconds * square(seconds)
-                + next.variance() + next.mistiming() * square(speedMps());
-        return fits(square(east - belief.x - seconds * belief.u) + square(north - belief.y - seconds * belief.v), variance);
+                + next.variance()
+                + next.mistiming() * square(speedMps());
+        return fits(
+                square(east - belief.x - seconds * belief.u) + square(north - belief.y - seconds * belief.v), variance);
     }
 
     /** Several sensors' first plots of several ships can line up, so one must have seen it again. */

@@ -1,9 +1,9 @@
 package harborwatch.tracking.association;
 
-import harborwatch.tracking.track.Track;
 import harborwatch.tracking.geometry.Earth;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.track.Track;
 import java.util.Arrays;
 
 /** The recent plots in one tile that no shown track explained, in the order that they came. */

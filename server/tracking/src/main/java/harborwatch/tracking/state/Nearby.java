@@ -34,6 +34,7 @@ public final class Nearby {
     private final int[] firstRun = new int[TrackIndex.SEARCHES_AT_ONCE + 1];
     private final int[] firstFound = new int[TrackIndex.SEARCHES_AT_ONCE + 1];
     private final int[] numbers = new int[TrackIndex.SEARCHES_AT_ONCE];
+    private final boolean[] isRunBack = new boolean[TrackIndex.SEARCHES_AT_ONCE];
     private final IntArrayList slots = new IntArrayList();
     private int runsEnd;
 
@@ -54,6 +55,7 @@ public final class Nearby {
                 if (snapshot != null && plot.isPlain()) {
                     snapshot.aim(plot, this);
                     numbers[next] = snapshot.number;
+                    isRunBack[next] = snapshot.isRunBackTo(plot);
                 }
                 firstRun[next + 1] = runsEnd;
             }
@@ -90,6 +92,11 @@ public final class Nearby {
     public @Nullable Track track(int plot, int entry) {
         Track track = tracks.at(found[WORDS * entry + SLOT] & ~Snapshot.ORDINARY);
         return track != null && track.snapshotsBefore < numbers[plot] ? track : null;
+    }
+
+    /** True if a plot is older than all snapshots, so that its entries are where their courses came from. */
+    public boolean wereRunBack(int plot) {
+        return isRunBack[plot];
     }
 
     /** True if it was then a live ship or boat in no trouble, and well placed. */

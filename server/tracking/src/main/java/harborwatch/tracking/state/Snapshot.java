@@ -40,6 +40,9 @@ final class Snapshot {
     private static final float SPEED_MPS = 12;
     private static final float SIGMAS = 4;
 
+    /** How far a ship is likely to have been off a course that is run back for long, as a share of the way. */
+    private static final float OFF_COURSE_SHARE = 0.12f;
+
     // These bound the work for one plot, whatever the crowd.
     private static final int MOST_COLUMNS = 64;
     static final int MOST_READ = 256;
@@ -83,6 +86,10 @@ final class Snapshot {
                 flown[(bit >> 6) & (flown.length - 1)] |= 1L << bit;
             }
         }
+    }
+
+    boolean isRunBackTo(Report plot) {
+        return takenMs - plot.timeMs > Snapshots.FURTHEST_MS + Snapshots.SERVES_MS;
     }
 
     boolean isFlownOver(Report plot) {
@@ -156,6 +163,7 @@ final class Snapshot {
         int latE7 = plot.position.latE7;
         int lonE7 = plot.position.lonE7;
         float metresPerStep = (int) (plot.timeMs - takenMs) * (1e-3f / STEPS_PER_MPS);
+        float offCourseShare = isRunBackTo(plot) ? OFF_COURSE_SHARE : 0;
         float ee = (float) plot.error.ee;
         float en = (float) plot.error.en;
         float nn = (float) plot.error.nn;
@@ -165,10 +173,14 @@ final class Snapshot {
         for (int i = 0; i < count; i++) {
             int at = into.inBox[i];
             int velocity = words[at + VELOCITY];
-            float east = (lonE7 - words[at + LON]) * plot.eastScale - (velocity >> Short.SIZE) * metresPerStep;
-            float north = (latE7 - words[at + LAT]) * plot.northScale - (short) velocity * metresPerStep;
-            float wide = ee + intBitsToFloat(words[at + VARIANCE]);
-            float high = nn + intBitsToFloat(words[at + VARIANCE]);
+            float runEast = (velocity >> Short.SIZE) * metresPerStep;
+            float runNorth = (short) velocity * metresPerStep;
+            float east = (lonE7 - words[at + LON]) * plot.eastScale - runEast;
+            float north = (latE7 - words[at + LAT]) * plot.northScale - runNorth;
+            float variance = intBitsToFloat(words[at + VARIANCE])
+                    + offCourseShare * offCourseShare * (runEast * runEast + runNorth * runNorth);
+            float wide = ee + variance;
+            float high = nn + variance;
             float outside = east * (east * high - 2 * north * en)
                     + north * north * wide
                     - Nearby.MOST_SQUARED * (wide * high - en * en);
@@ -176,7 +188,7 @@ final class Snapshot {
             found[end + Nearby.SLOT] = words[at + SLOT];
             found[end + Nearby.EAST] = floatToRawIntBits(east);
             found[end + Nearby.NORTH] = floatToRawIntBits(north);
-            found[end + Nearby.VARIANCE] = words[at + VARIANCE];
+            found[end + Nearby.VARIANCE] = floatToRawIntBits(variance);
             end += (floatToRawIntBits(outside) >> 31) & Nearby.WORDS;
         }
         if (end - into.end <= Nearby.WORDS * Nearby.MOST_FOUND) {

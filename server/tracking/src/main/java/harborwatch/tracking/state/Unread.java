@@ -30,6 +30,11 @@ public final class Unread {
     /** Until then, they wait for a step with work to spare. */
     private static final long PATIENCE_MS = 3_000;
 
+    /** These take up to a quarter of a second. */
+    private static final int MOST_AT_ONCE = 40_000;
+
+    private static final int READ_FOR_A_REPORT = 10;
+
     private static final Tiling[] TILINGS = {new Tiling(16), new Tiling(19)};
     private static final double[] REACH_M = {700, 5_000};
 
@@ -62,6 +67,7 @@ public final class Unread {
 
     private final long deadlineMs;
     private long owedUntilMs;
+    private long reports;
     private int nextChain;
     private int left;
     private boolean isReading;
@@ -100,6 +106,12 @@ public final class Unread {
     /** Those that are looked for in other ways, or can be anywhere. */
     void readUrgent() {
         urgent.forEach(this::read);
+    }
+
+    /** Counts a step's reports. True once they come so thickly that their searches would soon have read all, at twice the cost. */
+    boolean isDearerOnDemand(int moreReports) {
+        reports += moreReports;
+        return left <= Math.min(MOST_AT_ONCE, READ_FOR_A_REPORT * reports);
     }
 
     /** How many must be read now, for all to be read in time. */

@@ -93,6 +93,10 @@ public final class Route {
         return Double.NaN;
     }
 
+    public boolean hasTurnedSince(long timeMs) {
+        return legs.length > 1 && legs[legs.length - 1].timeMs() > timeMs;
+    }
+
     public double fastestMps() {
         return Arrays.stream(legs).mapToDouble(Course::speedMps).max().orElse(0);
     }

@@ -8,6 +8,7 @@ import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.sensor.AwakeClock;
+import harborwatch.tracking.sensor.Outage;
 import harborwatch.tracking.sensor.ScanQueue;
 import harborwatch.tracking.track.Track;
 import java.util.ArrayList;
@@ -51,6 +52,24 @@ class SnapshotsTest {
 
         assertThat(found(at(300, 0), START_MS + 30_000)).containsExactly(ship);
         assertThat(found(at(300, 0), START_MS + 5_000)).isEmpty();
+    }
+
+    @Test
+    void afterATakeoverAShipIsFoundWhereHerCourseCameFrom() {
+        Track ship = add(0, 0, 5);
+        run(4_000);
+
+        assertThat(found(at(-125, 0), START_MS - 25_000)).containsExactly(ship);
+        assertThat(found(at(0, 0), START_MS - 25_000)).isEmpty();
+    }
+
+    @Test
+    void butNotAfterAnOutage() {
+        add(0, 0, 5);
+        clock.resume(START_MS - 20_000, Outage.NONE);
+        run(4_000);
+
+        assertThat(found(at(-50, 0), START_MS - 10_000)).isEmpty();
     }
 
     @Test
