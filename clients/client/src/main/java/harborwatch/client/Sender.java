@@ -39,6 +39,10 @@ public final class Sender implements AutoCloseable {
     private static final long BATCH_INTERVAL_MS = 5;
     private static final long ASKING_INTERVAL_MS = 100;
     private static final long ROUTES_INTERVAL_MS = 500;
+    /** A node that has failed is about to lose its workers. Until they are found, all their rows crowd through one other node. */
+    private static final long ROUTES_INTERVAL_IN_TAKEOVER_MS = 50;
+
+    private static final long TAKEOVER_MS = 1_500;
     private static final Duration ROUTES_TIMEOUT = Duration.ofSeconds(2);
     private static final long FIRST_RESEND_DELAY_MS = 10;
     private static final long RESEND_DELAY_MS = 250;
@@ -67,6 +71,9 @@ public final class Sender implements AutoCloseable {
             Thread.ofPlatform().name("harbor-sender").daemon().factory());
     private volatile Routes routes = Routes.UNKNOWN;
     private volatile long overloadAt = Long.MIN_VALUE / 2;
+    private volatile long nodeFailedAtMs = Long.MIN_VALUE / 2;
+    private long routesAskedAtMs = Long.MIN_VALUE / 2;
+    private CompletableFuture<?> routesAnswer = CompletableFuture.allOf();
 
     Sender(Nodes nodes, Format format, InstantSource clock) {
         this(nodes, format, clock, AwakeTime.ofProcess()::nowMs);
@@ -81,7 +88,7 @@ public final class Sender implements AutoCloseable {
         watchdog = new Watchdog(silenceClockMs);
         shedding = new Shedding(nodes, clock, this::enqueue);
         timer.scheduleWithFixedDelay(shedding::ask, 0, ASKING_INTERVAL_MS, MILLISECONDS);
-        timer.scheduleWithFixedDelay(this::refreshRoutes, 0, ROUTES_INTERVAL_MS, MILLISECONDS);
+        timer.scheduleWithFixedDelay(this::refreshRoutesIfDue, 0, ROUTES_INTERVAL_IN_TAKEOVER_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::dispatch, 0, BATCH_INTERVAL_MS, MILLISECONDS);
     }
 
@@ -285,6 +292,7 @@ public final class Sender implements AutoCloseable {
 
     private List<Part> onFailure(Shipment shipment, URI node, String cause, boolean mayHaveArrived) {
         nodes.onFailure(node);
+        nodeFailedAtMs = monotonicMs();
         return shipment.onUnknownOutcome(node + ": " + cause, mayHaveArrived, clock.millis());
     }
 
@@ -311,11 +319,16 @@ public final class Sender implements AutoCloseable {
         return NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    private void refreshRoutes() {
-        nodes.probeFailed();
+    private void refreshRoutesIfDue() {
         long askedAtMs = monotonicMs();
+        boolean isHurried = askedAtMs - nodeFailedAtMs <= TAKEOVER_MS && routesAnswer.isDone();
+        if (askedAtMs - routesAskedAtMs < ROUTES_INTERVAL_MS && !isHurried) {
+            return;
+        }
+        nodes.probeFailed();
+        routesAskedAtMs = askedAtMs;
         URI node = nodes.choose(null);
-        var _ = nodes.sendAsync(() -> nodes.request(node, "/v1/routes").build(), ROUTES_TIMEOUT)
+        routesAnswer = nodes.sendAsync(() -> nodes.request(node, "/v1/routes").build(), ROUTES_TIMEOUT)
                 .whenComplete((reply, failure) -> {
                     if (failure != null) {
                         nodes.onFailure(node);
