@@ -2,6 +2,7 @@ package harborwatch.node;
 
 import com.google.common.collect.Sets;
 import harborwatch.api.monitoring.PromiseWatch;
+import harborwatch.control.plan.Heirs;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
@@ -78,6 +79,7 @@ public final class Node implements Closeable {
     private final StateKeeper stateKeeper;
     private final LevelKeeper levelKeeper;
     private final Gossip gossip;
+    private final Heirs heirs = new Heirs();
     private final ControllerClient ownRequests;
     private final Contact contact;
     private final RulesLag rulesLag = new RulesLag();
@@ -311,6 +313,11 @@ public final class Node implements Closeable {
             }
 
             @Override
+            public boolean isHeirOf(int group) {
+                return heirs.isHeir(config.self().id(), group);
+            }
+
+            @Override
             public void onAppended(int follower, long tookMs) {
                 gossip.onAppended(follower, tookMs);
             }
@@ -332,6 +339,7 @@ public final class Node implements Closeable {
 
     private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
+        timers.every(Heirs.REVIEW_EVERY_MS, "heirs", () -> heirs.review(copy.get().topology(), gossip.health()));
         var starvation = new Starvation(ThisProcess.gauges(data.shards()::waitedMs));
         // Crowded nodes starve each other, and none would do better with another's work.
         if (!Boolean.getBoolean(NodeFile.CROWDED_PROPERTY)) {

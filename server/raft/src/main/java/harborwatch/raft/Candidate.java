@@ -33,7 +33,7 @@ final class Candidate implements Role {
             case Message.PreVote answer when canvass != null -> canvass.onAnswer(from, answer);
             case Message.PreVoteRequest request -> {
                 boolean better =
-                        Canvass.answer(raft, from, request, canvass == null ? Canvass.rank(raft, 0) : canvass.rank());
+                        Canvass.answer(raft, from, request, canvass == null ? Canvass.rank(raft) : canvass.rank());
                 if (better && canvass != null) {
                     canvass.askAgain();
                 }

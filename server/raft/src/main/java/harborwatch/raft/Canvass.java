@@ -59,22 +59,19 @@ final class Canvass {
     long rank() {
         if (raft.nowMs >= rankAtMs) {
             rankAtMs = raft.nowMs + ANSWER_HOLDS_FOR_MS;
-            rank = rank(raft, lost);
+            rank = rank(raft);
         }
         return rank;
     }
 
-    /** Nodes that host different logs can each think itself the heir, so a draw breaks ties. */
-    static long rank(Raft raft, int lost) {
+    /** The heir goes first. A draw breaks ties. */
+    static long rank(Raft raft) {
         if ((raft.term() == 0 && raft.self == raft.founder) || raft.hasJustDrawn()) {
             return Long.MIN_VALUE;
         }
-        long place = raft.node
-                .succession
-                .heirs(raft.group, lost, raft.log.voters().all(), raft.nowMs)
-                .indexOf(raft.self);
+        long place = raft.node.isHeirOf(raft.group) ? 0 : 1;
         int drawn = new SplittableRandom((long) raft.group << 32 | raft.self).nextInt(Integer.MAX_VALUE);
-        return (raft.isFit() ? Long.MIN_VALUE / 2 : 0) + (Math.max(0, place) << Integer.SIZE) + drawn;
+        return (raft.isFit() ? Long.MIN_VALUE / 2 : 0) + (place << Integer.SIZE) + drawn;
     }
 
     /** Soon, but not at once for every request: two replicas can each take itself for the better for a moment. */

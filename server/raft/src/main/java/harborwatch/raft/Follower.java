@@ -189,7 +189,7 @@ final class Follower implements Role {
             raft.send(from, new Message.PreVote(raft.term(), false, false));
             return;
         }
-        if (Canvass.answer(raft, from, request, canvass == null ? Canvass.rank(raft, lost) : canvass.rank())) {
+        if (Canvass.answer(raft, from, request, canvass == null ? Canvass.rank(raft) : canvass.rank())) {
             canvassAtMs = raft.nowMs;
             if (canvass != null) {
                 canvass.askAgain();

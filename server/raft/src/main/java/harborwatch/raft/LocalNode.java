@@ -2,6 +2,7 @@ package harborwatch.raft;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** What all the logs on one node share. Thread-safe. A log sees a change by its next heartbeat. */
@@ -10,13 +11,13 @@ public final class LocalNode {
 
     final int id;
     final Patience patience = new Patience();
-    final Succession succession = new Succession();
 
     private final LongSupplier monotonicMs;
     private final Set<Integer> originals = ConcurrentHashMap.newKeySet();
     private volatile Room room = Room.AMPLE;
     private volatile boolean canServe = true;
     private volatile boolean allowsJointVoters = true;
+    private volatile IntPredicate inheritance = _ -> false;
     private volatile long diskGoodFromMs = Long.MIN_VALUE;
 
     /** Ids count from 1. */
@@ -54,9 +55,13 @@ public final class LocalNode {
         return originals.remove(group);
     }
 
-    /** This node no longer holds the log. */
-    public void forget(int group) {
-        succession.forget(group);
+    /** The logs that this node should be the first to stand for, when their leader is lost. */
+    public void setInheritance(IntPredicate groups) {
+        inheritance = groups;
+    }
+
+    boolean isHeirOf(int group) {
+        return inheritance.test(group);
     }
 
     long nowMs() {

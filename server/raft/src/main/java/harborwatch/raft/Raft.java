@@ -414,7 +414,6 @@ public final class Raft {
     }
 
     void onLeader(int leader) {
-        node.succession.onLeader(group, leader, nowMs);
         effects.onLeader(leader, term);
     }
 

@@ -66,6 +66,11 @@ public final class LogServer implements Closeable {
             return true;
         }
 
+        /** Whether this node should be the first to stand if the log's leader is lost. */
+        default boolean isHeirOf(int group) {
+            return false;
+        }
+
         /** A follower has stored entries of a log that is led from here. */
         default void onAppended(int follower, long tookMs) {}
 
@@ -91,6 +96,7 @@ public final class LogServer implements Closeable {
                 new Driver(links, workers, room, node -> {
                     node.setCanServe(listener.canServe());
                     node.setAllowsJointVoters(listener.allowsJointVoters());
+                    node.setInheritance(listener::isHeirOf);
                 }),
                 room,
                 new Copies(links, workers, room, group -> hosted(group).exports()),

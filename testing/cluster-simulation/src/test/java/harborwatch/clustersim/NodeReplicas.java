@@ -4,6 +4,7 @@ import harborwatch.control.Controller;
 import harborwatch.control.LocalReplicas;
 import harborwatch.control.Request;
 import harborwatch.control.Workers;
+import harborwatch.control.plan.Heirs;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.WorkerSpread;
@@ -50,6 +51,9 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
     }
 
     void start() {
+        var heirs = new Heirs();
+        localNode.setInheritance(group -> heirs.isHeir(host.node, group));
+        process.every(Heirs.REVIEW_EVERY_MS, () -> heirs.review(process.copy.get().topology(), process.gossip.health()));
         if (process.cluster.hasController) {
             reconcile();
             process.every(RECONCILE_EVERY_MS, this::reconcile);
@@ -157,7 +161,6 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
         } else if (shards.remove(group) != null) {
             process.history.remove(group);
         }
-        localNode.forget(group);
         host.deleteDisk(group);
     }
 

@@ -61,7 +61,6 @@ public final class Driver implements AutoCloseable {
 
     void remove(int group) {
         logs.remove(group);
-        node.forget(group);
     }
 
     public LogLinks links() {
