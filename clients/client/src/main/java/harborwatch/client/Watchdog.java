@@ -21,7 +21,8 @@ final class Watchdog {
     private static final long MOST_PATIENCE_MS = 1_000;
     static final long LONGEST_WAIT_MS = 10_000;
 
-    private record Watched(URI node, long startedAtMs, int failedAttempts, CompletableFuture<?> outcome) {}
+    /** It keeps the patience of its start, so nodes that fall silent together are given up together. */
+    private record Watched(URI node, long startedAtMs, long patienceMs, int failedAttempts, CompletableFuture<?> outcome) {}
 
     private final LongSupplier monotonicMs;
     private final Patience patience = new Patience(LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
@@ -38,7 +39,8 @@ final class Watchdog {
      */
     synchronized <T> CompletableFuture<T> watch(URI node, CompletableFuture<T> request, int failedAttempts) {
         var outcome = new CompletableFuture<T>();
-        requests.put(request, new Watched(node, monotonicMs.getAsLong(), failedAttempts, outcome));
+        long nowMs = monotonicMs.getAsLong();
+        requests.put(request, new Watched(node, nowMs, patience.ms(nowMs), failedAttempts, outcome));
         var _ = request.whenComplete((reply, failure) -> {
             onEnd(request, node, failure == null);
             var _ = failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure);
@@ -76,14 +78,14 @@ final class Watchdog {
      * so that a slow link gets its answer in the end.
      */
     private synchronized List<CompletableFuture<?>> onSilentNodes() {
-        long patienceMs = patience.ms(monotonicMs.getAsLong());
-        List<URI> silent = awaited()
-                .filter(watched -> silenceMs(watched) > patienceMs * (1 + watched.failedAttempts))
-                .map(Watched::node)
+        long nowMs = monotonicMs.getAsLong();
+        List<Watched> overdue = awaited()
+                .filter(watched -> silenceMs(watched) > watched.patienceMs * (1 + watched.failedAttempts))
                 .toList();
-        if (!silent.isEmpty()) {
-            patience.onRanOut(monotonicMs.getAsLong());
+        if (overdue.stream().anyMatch(watched -> watched.patienceMs >= patience.ms(nowMs))) {
+            patience.onRanOut(nowMs);
         }
+        List<URI> silent = overdue.stream().map(Watched::node).toList();
         return awaited()
                 .filter(watched -> silent.contains(watched.node))
                 .<CompletableFuture<?>>map(Watched::outcome)

@@ -35,6 +35,9 @@ public interface Cluster {
     /** Whether a group has a leader that is up. */
     boolean isLed(int group);
 
+    /** The newest leader that is known, or 0 if that is down. It is known from its election, before it has reported. */
+    int leader(int group);
+
     Workers workers();
 
     CompletableFuture<Void> submit(Request request);

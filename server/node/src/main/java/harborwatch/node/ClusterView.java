@@ -118,6 +118,12 @@ record ClusterView(
     }
 
     @Override
+    public int leader(int group) {
+        int node = gossip.directory().leader(group).node();
+        return gossip.isUp(node) ? node : 0;
+    }
+
+    @Override
     public boolean isLed(int group) {
         return gossip.currentReport(group).isPresent();
     }
