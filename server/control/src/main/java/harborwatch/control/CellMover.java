@@ -3,7 +3,6 @@ package harborwatch.control;
 import com.google.common.collect.Maps;
 import harborwatch.control.balance.Balancer;
 import harborwatch.control.balance.Balancer.Move;
-import harborwatch.control.balance.Packing;
 import harborwatch.control.plan.Claims;
 import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
@@ -40,7 +39,6 @@ final class CellMover {
     private final Workers workers;
     private final Supplier<Health> health;
     private final Balancer balancer = new Balancer();
-    private final Packing packing = new Packing();
     private final Queue<ShardReport> answers = new ConcurrentLinkedQueue<>();
     private final Queue<Move> declined = new ConcurrentLinkedQueue<>();
     private final Map<Integer, ShardReport> newest = new TreeMap<>();
@@ -60,7 +58,7 @@ final class CellMover {
     }
 
     /** Returns the cell map as now known. */
-    CellMap step(Topology topology, Placer.Policy policy, long nowMs) {
+    CellMap step(Topology topology, long nowMs) {
         workers.takeReports().forEach(report -> take(report, nowMs));
         for (ShardReport report; (report = answers.poll()) != null; ) {
             take(report, nowMs);
@@ -89,8 +87,6 @@ final class CellMover {
                     .toList();
             takenOverAtMs.values().removeIf(atMs -> nowMs - atMs >= TAKEOVER_LASTS_MS);
             balancer.setTakenOver(Set.copyOf(takenOverAtMs.keySet()));
-            pack(topology, policy, now);
-            balancer.setSpares(spares(topology), nowMs);
             balancer.plan(
                             nowMs,
                             current,
@@ -100,21 +96,6 @@ final class CellMover {
                     .forEach(move -> start(move, nowMs));
         }
         return cells;
-    }
-
-    /** The shards that are to have no cells. With balancing off, the operator may give cells to any. */
-    Set<Integer> spares(Topology topology) {
-        return topology.balancing() ? packing.spares(topology.shardCount()) : Set.of();
-    }
-
-    private void pack(Topology topology, Placer.Policy policy, Health now) {
-        // A node that has yet to get its shards opens its own, and not the others'.
-        int nodes = Math.min(
-                topology.nodesThatAre(Standing.ACTIVE).size(),
-                Math.ceilDiv(topology.shardCount(), policy.shardsPerNode()));
-        Map<Integer, GroupReport> led = Maps.filterKeys(now.reports(), group -> group != Topology.CONTROLLER);
-        packing.review(
-                cells, Map.copyOf(Maps.transformValues(led, GroupReport::leader)), nodes * policy.shardsPerNode());
     }
 
     /** One that was overtaken may claim cells that its shard has since given away. */

@@ -374,7 +374,7 @@ public final class Controller implements LogMachine {
         private Topology plan(long nowMs) {
             Topology next = state.topology();
             Placer.Policy policy = context.policy().apply(state);
-            var cells = cellMover.step(next, policy, nowMs);
+            var cells = cellMover.step(next, nowMs);
             if (!cells.equals(next.cells())) {
                 next = next.with(cells);
             }
@@ -387,7 +387,7 @@ public final class Controller implements LogMachine {
                 Health health = context.health().get();
                 var barred = new HashSet<>(probation.review(health, nowMs));
                 barred.addAll(Placer.awaitingShards(state.topology(), health, policy));
-                var handovers = WorkerSpread.plan(next, health, barred, cellMover.spares(next));
+                var handovers = WorkerSpread.plan(next, health, barred);
                 probation.expect(handovers);
                 handovers.forEach(context.workers()::handOver);
             }

@@ -46,11 +46,6 @@ public final class Balancer {
     /** What a slice costs shows within this time, and so does an overload that only paused. */
     private static final long SHOWS_WITHIN_MS = 3_000;
 
-    /** A shard that has been opened is filled with no rests for so long. */
-    private static final long FILLS_WITHIN_MS = 30_000;
-
-    private static final int FILLING_PASSES = 4;
-
     private final Heat recent = new Heat(3, 256);
     private final Heat lasting = new Heat(24, 64);
     private final Gathering gathering = new Gathering();
@@ -58,8 +53,6 @@ public final class Balancer {
     private final Map<Integer, Long> restsUntilMs = new HashMap<>();
     private final Map<Integer, Long> fullUntilMs = new HashMap<>();
     private Set<Integer> newcomers = Set.of();
-    private final Map<Integer, Long> fillsUntilMs = new HashMap<>();
-    private Set<Integer> spares = Set.of();
     private Set<Integer> takenOver = Set.of();
     private long movedAtMs;
 
@@ -73,12 +66,6 @@ public final class Balancer {
         takenOver = shards;
     }
 
-    /** Names the shards that are to have no cells; see {@link Packing}. */
-    public void setSpares(Set<Integer> shards, long nowMs) {
-        Sets.difference(spares, shards).forEach(shard -> fillsUntilMs.put(shard, nowMs + FILLS_WITHIN_MS));
-        spares = shards;
-    }
-
     /**
      * To be called once for each round of reports.
      *
@@ -89,7 +76,6 @@ public final class Balancer {
     public List<Move> plan(
             long nowMs, Collection<ShardReport> reports, CellMap cells, Collection<Move> underWay, boolean gathers) {
         fullUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
-        fillsUntilMs.values().removeIf(untilMs -> nowMs >= untilMs);
         recent.add(reports);
         lasting.add(reports);
         Set<Integer> workers = new TreeSet<>();
@@ -113,17 +99,9 @@ public final class Balancer {
             free.removeAll(List.of(move.from(), move.to()));
             awaitCostOf(move, nowMs);
         }
-        workers.removeAll(spares);
         var now = layOut(recent, expected, workers);
-        Set<Integer> freeSpares = new TreeSet<>(Sets.intersection(free, spares));
-        free.removeAll(spares);
-        fillOpened(now, free);
         List<Move> moves = relieveOverloaded(now, free);
         moves.forEach(move -> gathering.spare(move.from()));
-        if (moves.isEmpty() && free.containsAll(workers) && workers.stream().allMatch(this::hasTime)) {
-            freeSpares.forEach(shard -> Levelling.empty(now, shard));
-            moves = now.moves();
-        }
         if (moves.isEmpty() && lasting.isWarm()) {
             var usual = layOut(lasting, expected, workers);
             if (gathers
@@ -153,22 +131,6 @@ public final class Balancer {
     private void awaitCostOf(Move move, long nowMs) {
         if (newcomers.contains(move.to())) {
             fullUntilMs.put(move.to(), nowMs + SHOWS_WITHIN_MS);
-        }
-    }
-
-    private void fillOpened(Layout layout, Set<Integer> free) {
-        double mean = layout.meanCost();
-        Set<Integer> takers = Set.copyOf(Sets.filter(
-                free,
-                shard -> fillsUntilMs.containsKey(shard)
-                        && !newcomers.contains(shard)
-                        && hasTime(shard)
-                        && layout.costOf(shard) < IDLE_OF_MEAN * mean));
-        IntPredicate gives = shard -> free.contains(shard) && layout.costOf(shard) > OVERLOADED_OVER_MEAN * mean;
-        for (int pass = 0; pass < FILLING_PASSES && !takers.isEmpty(); pass++) {
-            layout.coldestFirst()
-                    .reversed()
-                    .forEach(shard -> Levelling.relieve(layout, shard, gives, takers::contains, mean));
         }
     }
 

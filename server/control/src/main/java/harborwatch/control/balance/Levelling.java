@@ -82,18 +82,6 @@ final class Levelling {
         }
     }
 
-    /** Gives all of a shard's ranges away: each to a neighbour on the curve that has room, or else to the emptiest shard. */
-    static void empty(Layout layout, int from) {
-        for (Range range : layout.rangesOf(from)) {
-            IntStream neighbours = IntStream.concat(
-                            layout.neighbourOf(range, true).stream(), layout.neighbourOf(range, false).stream())
-                    .filter(shard -> layout.costOf(shard) <= JOIN_UP_TO_OVER_MEAN * layout.meanCost());
-            Stream.concat(neighbours.boxed(), layout.coldestFirst().stream())
-                    .findFirst()
-                    .ifPresent(to -> layout.give(range, to));
-        }
-    }
-
     private static Optional<Step> step(Layout layout, int from, Range range, boolean atStart, int to, double fullest) {
         double gap = layout.costOf(from) - layout.costOf(to);
         double wanted = Math.min(gap / 2, Math.min(fullest, layout.limitOf(to)) - layout.costOf(to));

@@ -28,31 +28,20 @@ public final class WorkerSpread {
     private final Set<Integer> busy = new HashSet<>();
     private final List<Handover> handovers = new ArrayList<>();
 
-    private WorkerSpread(Topology topology, Health health, Set<Integer> barred, IntPredicate counts) {
+    private WorkerSpread(Topology topology, Health health, Set<Integer> barred) {
         this.barred = barred;
         this.topology = topology;
         this.health = health;
         lagging = health.laggingNodes();
         new TreeMap<>(health.reports())
-                .tailMap(0).values().stream()
-                        .filter(report -> counts.test(report.group()))
+                .tailMap(0).values()
                         .forEach(report -> workers.computeIfAbsent(report.leader(), _ -> new ArrayList<>())
                                 .add(report));
     }
 
     /** {@code barred} nodes get no workers. */
     public static List<Handover> plan(Topology topology, Health health, Set<Integer> barred) {
-        return plan(topology, health, barred, Set.of());
-    }
-
-    /** The workers of spare shards have nothing to do, so they are spread by themselves. */
-    public static List<Handover> plan(Topology topology, Health health, Set<Integer> barred, Set<Integer> spares) {
-        return Stream.<IntPredicate>of(shard -> !spares.contains(shard), spares::contains)
-                .flatMap(counts -> plan(new WorkerSpread(topology, health, barred, counts)).stream())
-                .toList();
-    }
-
-    private static List<Handover> plan(WorkerSpread spread) {
+        var spread = new WorkerSpread(topology, health, barred);
         spread.workers.keySet().stream()
                 .sorted(Comparator.comparingInt(spread::workersOn).reversed())
                 .forEachOrdered(spread::relieve);

@@ -30,8 +30,6 @@ class BalancerTest {
     private static final double WORKER_CAPACITY = 500_000;
 
     private final Balancer balancer = new Balancer();
-    private final Packing packing = new Packing();
-    private int openShards;
     private CellMap cells = new CellMap(9, 6);
     private int shards = 6;
     private int coasts = 1;
@@ -192,41 +190,6 @@ class BalancerTest {
         assertThat(rates[2]).isGreaterThan(0.55 * 900_000 / shards);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 10})
-    void spareShardsAreFilledWithinSecondsOnceTheyAreWanted(int coastCount) {
-        var random = haveSpares();
-        coasts = coastCount;
-        run(random, 40, 600_000, 0);
-        assertThat(cells.owners()).hasSize(6);
-
-        openShards = 24;
-        run(random, 10, 5_000_000, 0);
-        assertThat(Arrays.stream(rates).max().orElseThrow()).isLessThan(0.7 * WORKER_CAPACITY);
-        assertThat(cells.owners().filter(shard -> shard % 3 == 0))
-                .hasSize((int) cells.owners().count() / 3);
-    }
-
-    @Test
-    void theShardsOfNodesThatHaveLeftAreEmptied() {
-        var random = haveSpares();
-        openShards = 12;
-        run(random, 60, 600_000, 0);
-        assertThat(cells.owners()).hasSize(12);
-
-        openShards = 8;
-        run(random, 5, 600_000, 0);
-
-        assertThat(cells.owners()).hasSize(8);
-    }
-
-    private SplittableRandom haveSpares() {
-        gathers = false;
-        shards = 24;
-        openShards = 6;
-        return new SplittableRandom(1);
-    }
-
     private long splitBaseCells() {
         return cells.assigned().stream()
                 .flatMapToLong(run -> Arrays.stream(run.range().cells()))
@@ -259,11 +222,6 @@ class BalancerTest {
                 reports.add(report(shard, leaves, owners, rate / leaves.length));
             }
             nowMs += 1_000;
-            if (openShards > 0) {
-                packing.review(
-                        cells, Maps.toMap(IntStream.range(0, shards).iterator(), shard -> shard % 3), openShards);
-                balancer.setSpares(packing.spares(shards), nowMs);
-            }
             List<Move> moves = balancer.plan(nowMs, reports, cells, List.of(), gathers);
             assertThat(moves).allMatch(move -> cells.belongsTo(move.cells(), move.from()));
             moves.forEach(move -> cells = cells.assign(move.cells(), move.to()));

@@ -23,8 +23,6 @@ public final class Feeds {
     /** An idle shard commits four times a second. An empty one slows down, until a barrier rouses it. */
     private static final long ROUSE_AFTER_MS = 300;
 
-    /** A shard with no cells is let be silent for this much longer. */
-    private static final long SPARES_REST_MS = 600;
 
     private static final long ROUSE_AGAIN_MS = 1_000;
     private static final long LOCAL_SILENCE_MS = 400;
@@ -62,7 +60,6 @@ public final class Feeds {
         final Informants informants;
         long localAtMs = LONG_AGO;
         long localLogTime;
-        long restMs;
         /** How old the replica's commits have lately been as they came. It fades. */
         long localAgeMs;
         /** Until then the replica here counts as behind, since a stream had to wait for it. */
@@ -315,10 +312,7 @@ public final class Feeds {
                     answerAtAwakeMs = loop.awakeMs();
                     page.commits(shard, page.follows()).forEach(this::add);
                     feed.askAtMs = LONG_AGO;
-                    // Another node would have no more of a shard that rests, and may be frozen.
-                    boolean isResting = feed.restMs > 0 && silenceMs(shard) < LOCAL_SILENCE_MS + feed.restMs;
-                    feed.fruitlessAsks +=
-                            (page.entries().isEmpty() && !isResting) || isOld(feed.tail.logTime()) ? 1 : 0;
+                    feed.fruitlessAsks += page.entries().isEmpty() || isOld(feed.tail.logTime()) ? 1 : 0;
                 },
                 _ -> {
                     feed.askAtMs = loop.nowMs() + RETRY_MS;
@@ -368,9 +362,7 @@ public final class Feeds {
         if (tail(commit.shard()).add(commit)) {
             feed(commit.shard()).newsAtMs = loop.nowMs();
             feed(commit.shard()).newsAgeMs = ageMs(commit.logTime());
-            long restMs = loop.context().directory().cells().givesCellsTo(commit.shard()) ? 0 : SPARES_REST_MS;
-            feed(commit.shard()).restMs = restMs;
-            feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS + restMs;
+            feed(commit.shard()).rouseAtMs = loop.nowMs() + ROUSE_AFTER_MS;
             commitAtAwakeMs = loop.awakeMs();
             boolean disproved = newestLogTime - loop.context().wallTimeMs().getAsLong() > ClusterTime.LONGEST_WAIT_MS;
             newestLogTime = disproved ? commit.logTime() : Math.max(newestLogTime, commit.logTime());
@@ -379,7 +371,7 @@ public final class Feeds {
 
     private boolean isLocalCurrent(Feed feed) {
         long now = loop.nowMs();
-        return now - feed.localAtMs < LOCAL_SILENCE_MS + feed.restMs
+        return now - feed.localAtMs < LOCAL_SILENCE_MS
                 && now >= feed.outrunUntilMs
                 && !isOld(feed.localLogTime);
     }

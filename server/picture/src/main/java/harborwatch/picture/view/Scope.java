@@ -158,12 +158,11 @@ final class Scope {
         return stale;
     }
 
-    /** That of the stalest shard that has one. A shard with no cells commits seldom, and counts only once it is stale. */
+    /** That of the stalest shard that has one. */
     long logTime() {
         long stalest = shards.isEmpty() ? loop.context().wallTimeMs().getAsLong() : 0;
         for (int shard : shards) {
-            boolean rests = cells != null && !cells.givesCellsTo(shard) && !mirror.isStale(shard);
-            long time = rests ? mirror.feeds().newestLogTime() : mirror.logTime(shard);
+            long time = mirror.logTime(shard);
             stalest = time > 0 && (stalest == 0 || time < stalest) ? time : stalest;
         }
         return stalest;
