@@ -22,7 +22,8 @@ final class Watchdog {
     static final long LONGEST_WAIT_MS = 10_000;
 
     /** It keeps the patience of its start, so nodes that fall silent together are given up together. */
-    private record Watched(URI node, long startedAtMs, long patienceMs, int failedAttempts, CompletableFuture<?> outcome) {}
+    private record Watched(
+            URI node, long startedAtMs, long patienceMs, int failedAttempts, CompletableFuture<?> outcome) {}
 
     private final LongSupplier monotonicMs;
     private final Patience patience = new Patience(LEAST_PATIENCE_MS, MOST_PATIENCE_MS);

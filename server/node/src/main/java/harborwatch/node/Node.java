@@ -2,11 +2,11 @@ package harborwatch.node;
 
 import com.google.common.collect.Sets;
 import harborwatch.api.monitoring.PromiseWatch;
-import harborwatch.control.plan.Heirs;
 import harborwatch.control.Controller;
 import harborwatch.control.ControllerClient;
 import harborwatch.control.Request;
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.plan.Heirs;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Placement;
@@ -339,7 +339,8 @@ public final class Node implements Closeable {
 
     private void startTimers(RemoteWorkers workers) {
         timers.every(Gossip.BEAT_EVERY_MS, "heartbeat", this::beat);
-        timers.every(Heirs.REVIEW_EVERY_MS, "heirs", () -> heirs.review(copy.get().topology(), gossip.health()));
+        timers.every(
+                Heirs.REVIEW_EVERY_MS, "heirs", () -> heirs.review(copy.get().topology(), gossip.health()));
         var starvation = new Starvation(ThisProcess.gauges(data.shards()::waitedMs));
         // Crowded nodes starve each other, and none would do better with another's work.
         if (!Boolean.getBoolean(NodeFile.CROWDED_PROPERTY)) {

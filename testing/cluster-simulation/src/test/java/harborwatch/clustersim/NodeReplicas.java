@@ -4,8 +4,8 @@ import harborwatch.control.Controller;
 import harborwatch.control.LocalReplicas;
 import harborwatch.control.Request;
 import harborwatch.control.Workers;
-import harborwatch.control.plan.Heirs;
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.plan.Heirs;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.plan.WorkerSpread;
 import harborwatch.control.state.ClusterState;
@@ -53,7 +53,8 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
     void start() {
         var heirs = new Heirs();
         localNode.setInheritance(group -> heirs.isHeir(host.node, group));
-        process.every(Heirs.REVIEW_EVERY_MS, () -> heirs.review(process.copy.get().topology(), process.gossip.health()));
+        process.every(
+                Heirs.REVIEW_EVERY_MS, () -> heirs.review(process.copy.get().topology(), process.gossip.health()));
         if (process.cluster.hasController) {
             reconcile();
             process.every(RECONCILE_EVERY_MS, this::reconcile);

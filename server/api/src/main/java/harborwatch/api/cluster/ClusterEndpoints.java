@@ -58,7 +58,9 @@ public final class ClusterEndpoints implements Endpoints {
                 status.nodes().stream()
                         .map(node -> new Address(node.id(), node.url(), node.up()))
                         .toList(),
-                status.shards().stream().map(shard -> cluster.leader(shard.id())).toList(),
+                status.shards().stream()
+                        .map(shard -> cluster.leader(shard.id()))
+                        .toList(),
                 cluster.knowsTime() ? clock.millis() : null);
     }
 }

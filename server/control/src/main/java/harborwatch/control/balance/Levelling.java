@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Moves the ends of ranges from fuller shards to emptier ones, and joins small ranges to their neighbours. */
 final class Levelling {

@@ -52,7 +52,8 @@ public final class Heirs {
 
     private static Map<Integer, Integer> plan(Facts facts) {
         Map<Integer, Member> members = facts.topology.members();
-        boolean hasSites = members.values().stream().map(Member::zone).distinct().count() >= FEWEST_SITES;
+        boolean hasSites =
+                members.values().stream().map(Member::zone).distinct().count() >= FEWEST_SITES;
         var heirs = new HashMap<Integer, Integer>();
         members.values().stream()
                 .collect(Collectors.groupingBy(
@@ -74,7 +75,8 @@ public final class Heirs {
         return shares.heirs;
     }
 
-    private record Shares(IntFunction<List<Integer>> survivors, Multiset<Integer> workers, Map<Integer, Integer> heirs) {
+    private record Shares(
+            IntFunction<List<Integer>> survivors, Multiset<Integer> workers, Map<Integer, Integer> heirs) {
         void add(int shard) {
             int most = 1;
             while (!survivors.apply(shard).isEmpty() && !give(shard, most, new HashSet<>())) {

@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /** Decides which workers to hand over, until no node runs two more than another that could relieve it. */
 public final class WorkerSpread {
@@ -34,9 +32,10 @@ public final class WorkerSpread {
         this.health = health;
         lagging = health.laggingNodes();
         new TreeMap<>(health.reports())
-                .tailMap(0).values()
-                        .forEach(report -> workers.computeIfAbsent(report.leader(), _ -> new ArrayList<>())
-                                .add(report));
+                .tailMap(0)
+                .values()
+                .forEach(report -> workers.computeIfAbsent(report.leader(), _ -> new ArrayList<>())
+                        .add(report));
     }
 
     /** {@code barred} nodes get no workers. */

@@ -2,7 +2,6 @@ package harborwatch.control.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import com.google.common.geometry.S2CellId;
 import harborwatch.control.balance.Balancer.Move;
 import harborwatch.model.CellMap;

@@ -51,10 +51,14 @@ final class HeirsTest {
     }
 
     private void assertEvenAfterLosing(FakeCluster cluster, IntPredicate isLost) {
-        cluster.leaders.replaceAll((group, leader) -> group >= 0 && isLost.test(leader) ? heirOf(cluster, group) : leader);
+        cluster.leaders.replaceAll(
+                (group, leader) -> group >= 0 && isLost.test(leader) ? heirOf(cluster, group) : leader);
         nodesOf(cluster).filter(isLost).forEach(cluster.down::add);
 
-        var shares = nodesOf(cluster).filter(isLost.negate()).mapToLong(cluster::workersOn).summaryStatistics();
+        var shares = nodesOf(cluster)
+                .filter(isLost.negate())
+                .mapToLong(cluster::workersOn)
+                .summaryStatistics();
         assertThat(shares.getSum()).isEqualTo(cluster.topology.shardCount());
         assertThat(shares.getMax() - shares.getMin()).isLessThanOrEqualTo(1);
     }
@@ -72,7 +76,10 @@ final class HeirsTest {
     }
 
     private int heirOf(FakeCluster cluster, int shard) {
-        return nodesOf(cluster).filter(node -> heirs.isHeir(node, shard)).findAny().orElseThrow();
+        return nodesOf(cluster)
+                .filter(node -> heirs.isHeir(node, shard))
+                .findAny()
+                .orElseThrow();
     }
 
     private static IntStream nodesOf(FakeCluster cluster) {

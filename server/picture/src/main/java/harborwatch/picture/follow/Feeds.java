@@ -23,7 +23,6 @@ public final class Feeds {
     /** An idle shard commits four times a second. An empty one slows down, until a barrier rouses it. */
     private static final long ROUSE_AFTER_MS = 300;
 
-
     private static final long ROUSE_AGAIN_MS = 1_000;
     private static final long LOCAL_SILENCE_MS = 400;
     private static final long LOCAL_LAG_MS = 1_000;
@@ -371,9 +370,7 @@ public final class Feeds {
 
     private boolean isLocalCurrent(Feed feed) {
         long now = loop.nowMs();
-        return now - feed.localAtMs < LOCAL_SILENCE_MS
-                && now >= feed.outrunUntilMs
-                && !isOld(feed.localLogTime);
+        return now - feed.localAtMs < LOCAL_SILENCE_MS && now >= feed.outrunUntilMs && !isOld(feed.localLogTime);
     }
 
     private boolean isOld(long logTime) {

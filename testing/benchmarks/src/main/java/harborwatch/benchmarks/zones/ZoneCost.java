@@ -31,11 +31,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +47,6 @@ public final class ZoneCost {
     private static final int WARM_S = 20;
     private static final int TIMED_S = 20;
     private static final long STEP_MS = 100;
-    private static final double METRES_PER_DEGREE = 111_200;
 
     private record Update(TrackRows changes, List<Succession> successions, long timeMs) {}
 
@@ -138,24 +135,9 @@ public final class ZoneCost {
         return entries;
     }
 
-    /** A wavy ring of 100 m to 3 km, with 4 to 5,000 vertices. Most have few, and the mean is about 400. */
     private static String polygonNear(TrackRows traffic, SplittableRandom random) {
         int near = random.nextInt(traffic.size());
-        double lat = Degrees.fromE7(traffic.latE7(near)) + random.nextGaussian(0, 0.1);
-        double lon = Degrees.fromE7(traffic.lonE7(near)) + random.nextGaussian(0, 0.1);
-        double radius = 100 * Math.pow(30, random.nextDouble()) / METRES_PER_DEGREE;
-        int vertices = (int) (4 * Math.pow(1_250, Math.pow(random.nextDouble(), 2)));
-        int waves = random.nextInt(2, 12);
-        String ring = IntStream.rangeClosed(0, vertices)
-                .mapToObj(vertex -> {
-                    double angle = 2 * Math.PI * (vertex % vertices) / vertices;
-                    double reach = radius * (1 + 0.4 * Math.sin(waves * angle));
-                    return String.format(
-                            Locale.ROOT, "[%.7f,%.7f]", lon + reach * Math.cos(angle), lat + reach * Math.sin(angle));
-                })
-                .collect(Collectors.joining(","));
-        return """
-                {"type":"Feature","geometry":{"type":"Polygon","coordinates":[[%s]]},"properties":{"rules":[{"on":"enter"}]}}""".formatted(ring);
+        return RandomZones.near(traffic.latE7(near), traffic.lonE7(near), random);
     }
 
     private static Zone zone(String id, String feature) {
