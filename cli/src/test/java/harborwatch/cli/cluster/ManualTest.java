@@ -134,10 +134,10 @@ final class ManualTest {
                                         operation.getKey().toUpperCase(Locale.ROOT),
                                         BodyPublishers.ofString(example.toString()));
                         var reply = http.send(request.build(), BodyHandlers.ofString());
-                        // The tracks and alerts that they name are made up.
+                        // Their tracks and alerts are made up, and this cluster has no archive for a hold.
                         assertThat(reply.statusCode())
                                 .as("%s: %s", route.getKey(), reply.body())
-                                .isIn(200, 201, 404);
+                                .isIn(200, 201, 404, 409);
                         assertThat(reply.body()).doesNotContain("unknown_keys", "invalid");
                         tried++;
                     }
