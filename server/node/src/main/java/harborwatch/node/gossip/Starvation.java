@@ -23,6 +23,7 @@ public final class Starvation {
     private static final long HARMLESS_FOR_MS = 4_000;
     private static final double HARMLESS_GROWTH = 1.5;
     private static final long PRESSED_FOR_MS = 2_000;
+    private static final long REPEAT_AFTER_MS = 1_000;
     private static final long RECOVERED_AFTER_MS = 10_000;
 
     /** What a node says of its cores. */
@@ -48,6 +49,7 @@ public final class Starvation {
     private long waitedMs;
     private long usedMs;
     private int starvedReviews;
+    private long timedAtMs = Long.MIN_VALUE / 2;
     private double harmlessWaiting;
     private long harmlessUntilMs = Long.MIN_VALUE;
     private long pressedAtMs = Long.MIN_VALUE / 2;
@@ -77,7 +79,12 @@ public final class Starvation {
         usedMs = used;
 
         boolean mayStarve = isSuspect || starvedReviews > 0 || state == State.STARVED;
-        double slowdown = mayStarve || isAnotherStarved ? slowdown(usedShare) : 0;
+        // A verdict lasts for seconds, so it need not be borne out at each review.
+        boolean isDue = state == State.STARVED
+                ? nowMs - timedAtMs >= REPEAT_AFTER_MS
+                : mayStarve || (isAnotherStarved && nowMs - pressedAtMs >= REPEAT_AFTER_MS);
+        double slowdown = isDue ? slowdown(usedShare) : 0;
+        timedAtMs = isDue ? nowMs : timedAtMs;
         starvedReviews = mayStarve && slowdown >= STARVED_FROM ? starvedReviews + 1 : 0;
         pressedAtMs = slowdown >= PRESSED_FROM ? nowMs : pressedAtMs;
         if (isSuspect && nowMs - pressedAtMs >= PRESSED_FOR_MS) {

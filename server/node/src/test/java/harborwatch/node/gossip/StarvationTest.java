@@ -22,6 +22,7 @@ final class StarvationTest {
         stretch = 6;
         assertThat(pass(750, 0.6, 0.3)).isEqualTo(State.STARVED);
         assertThat(pass(60_000, 0, 0.1)).as("without workers").isEqualTo(State.STARVED);
+        assertThat(timedTasks).isEqualTo(3 + 60);
 
         stretch = 1;
         assertThat(pass(9_000, 0, 0.1)).isEqualTo(State.STARVED);

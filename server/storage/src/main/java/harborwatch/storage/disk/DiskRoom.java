@@ -14,6 +14,10 @@ import java.util.Map;
 public final class DiskRoom {
     private static final long LARGEST_RESERVE = 512 << 20;
     private static final Duration MEASURE_EVERY = Duration.ofMillis(50);
+    /** No disk writes this much before it is next measured. */
+    private static final long PLENTY_BYTES = 32L << 30;
+
+    private static final Duration MEASURE_PLENTY_EVERY = Duration.ofSeconds(1);
 
     private final DiskSpace disk;
     private final long totalBytes;
@@ -59,7 +63,7 @@ public final class DiskRoom {
     public long spareBytes() {
         if (System.nanoTime() - staleFromNs >= 0) {
             spare = disk.freeBytes() - reserve;
-            staleFromNs = System.nanoTime() + MEASURE_EVERY.toNanos();
+            staleFromNs = System.nanoTime() + (spare > PLENTY_BYTES ? MEASURE_PLENTY_EVERY : MEASURE_EVERY).toNanos();
         }
         return spare;
     }

@@ -133,6 +133,14 @@ public final class IdSet {
         return runs == null ? Match.NEW : runs.find(seq, fingerprint);
     }
 
+    public int size() {
+        int size = 0;
+        for (IdRuns runs : groups.values()) {
+            size += runs.size();
+        }
+        return size;
+    }
+
     /** What this set and the others know between them. */
     public Match find(Group group, long seq, long fingerprint, IdSet[] others) {
         Match match = find(group, seq, fingerprint);

@@ -20,7 +20,7 @@ public sealed interface Message {
         return switch (this) {
             case Submit submit when !submit.isUrgent() -> Lane.FORWARD;
             case Inquiry _ -> Lane.FORWARD;
-            case SharedIds _ -> Lane.BULK;
+            case SharedIds shared when shared.ids().size() > SharedIds.FEW -> Lane.BULK;
             default -> Lane.STREAM;
         };
     }
@@ -178,7 +178,10 @@ public sealed interface Message {
             implements ToShard {}
 
     /** Ids that another shard has saved in base cells that it shares with this one. */
-    record SharedIds(int shard, IdSet ids) implements ToShard {}
+    record SharedIds(int shard, IdSet ids) implements ToShard {
+        /** So many go with their commit's answers and ghosts, which spares a write and a wake-up. */
+        static final int FEW = 512;
+    }
 
     record ClaimQuery(int shard, int fromShard, long round) implements ToShard {}
 
