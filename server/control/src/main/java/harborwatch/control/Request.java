@@ -5,7 +5,6 @@ import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.state.Change;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Upgrade;
-import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
@@ -42,7 +41,7 @@ public sealed interface Request {
             case SetStanding.TAG -> new SetStanding(in.getVarintAsInt(), Standing.values()[in.getByte()]);
             case SetBalancing.TAG -> new SetBalancing(in.getByte() == 1);
             case EditTable.TAG ->
-                new EditTable((Change.TableEdit) Change.read(in), Lists.read(in, EditTable::readExpected));
+                new EditTable((Change.TableEdit) Change.read(in), in.getList(EditTable::readExpected));
             case Sync.TAG -> new Sync();
             case Declare.TAG ->
                 new Declare(
@@ -226,9 +225,9 @@ public sealed interface Request {
         @Override
         public void write(ByteWriter out) {
             edit.write(out.putByte(TAG));
-            Lists.write(out, expected, (one, _) -> {
+            out.putList(expected, (one, _) -> {
                 out.putString(one.table()).putString(one.key());
-                Lists.write(out, Stream.ofNullable(one.value()).toList(), (value, _) -> out.putString(value));
+                out.putList(Stream.ofNullable(one.value()).toList(), (value, _) -> out.putString(value));
             });
         }
 

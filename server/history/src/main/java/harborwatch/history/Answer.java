@@ -58,9 +58,7 @@ record Answer(
         for (int left = in.getCount(); left > 0; left--) {
             answer.presences.put(in.getLong(), Presence.read(in));
         }
-        for (int left = in.getCount(); left > 0; left--) {
-            answer.merged.add(in.getLong());
-        }
+        answer.merged.addAll(LongList.of(in.getLongArray()));
         return answer;
     }
 }

@@ -96,9 +96,7 @@ public final class Backups {
             var undated = new LongSummaryStatistics();
             for (ByteBuffer answer : shards.askEach(new Question.BackupItems())) {
                 var in = new ByteReader(answer);
-                for (int left = in.getCount(); left > 0; left--) {
-                    items.add(BackupItem.read(in));
-                }
+                items.addAll(in.getList(BackupItem::read));
                 expiries.add(new Expiry(in.getVarint(), in.getVarint()));
                 trailsFrom = Math.max(trailsFrom, in.getVarint());
                 gaps = gaps.and(Gaps.read(in));

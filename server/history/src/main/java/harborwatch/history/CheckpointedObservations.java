@@ -1,10 +1,9 @@
 package harborwatch.history;
 
 import harborwatch.history.observations.ObservationStore;
-import harborwatch.stream.log.KeyValueStore;
+import harborwatch.stream.log.ForgetfulStore;
 import harborwatch.stream.log.LogMachine;
 import java.nio.ByteBuffer;
-import java.util.function.BiPredicate;
 
 /** Reads a shard's checkpoint without its store, for the observations that only the checkpoint holds. */
 public final class CheckpointedObservations {
@@ -13,28 +12,9 @@ public final class CheckpointedObservations {
     public static ObservationStore in(ByteBuffer checkpoint) {
         byte[] bytes = new byte[checkpoint.remaining()];
         checkpoint.duplicate().get(bytes);
-        var history = new ShardHistory(0, new NoStore(), _ -> 0);
+        var history = new ShardHistory(0, new ForgetfulStore(), _ -> 0);
         history.around(new NoReplica(), _ -> {}).restore(bytes);
         return history.observations;
-    }
-
-    private static final class NoStore implements KeyValueStore {
-        @Override
-        public void put(byte[] key, byte[] value) {}
-
-        @Override
-        public void deleteRange(byte[] from, byte[] to) {}
-
-        @Override
-        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {}
-
-        @Override
-        public long bytesOnDisk() {
-            return 0;
-        }
-
-        @Override
-        public void markDamaged(String why) {}
     }
 
     private static final class NoReplica implements LogMachine {

@@ -291,8 +291,7 @@ public record Chunk(
     static List<Chunk> read(ByteReader stored, LongPredicate wanted) {
         int version = stored.getVersion("a block of history", VERSION);
         ByteReader in = version < VERSION ? OldFormats.block(version, stored) : stored;
-        List<String> sensorNames =
-                Stream.generate(in::getString).limit(in.getCount()).toList();
+        List<String> sensorNames = in.getList(ByteReader::getString);
         var chunks = new ArrayList<Chunk>();
         for (int left = in.getCount(); left > 0; left--) {
             long id = in.getLong();

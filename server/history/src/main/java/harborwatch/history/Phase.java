@@ -9,7 +9,6 @@ import harborwatch.model.TrackRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * How screens showed a track from one time on, until its next phase.
@@ -105,11 +104,6 @@ record Phase(int look, long since, long version) {
     }
 
     static List<Phase> read(ByteReader in) {
-        int count = in.getCount();
-        return count == 0
-                ? List.of()
-                : Stream.generate(() -> new Phase(in.getByte(), in.getSignedVarint(), in.getVarint()))
-                        .limit(count)
-                        .toList();
+        return in.getList(_ -> new Phase(in.getByte(), in.getSignedVarint(), in.getVarint()));
     }
 }

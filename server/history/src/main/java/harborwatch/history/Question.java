@@ -9,8 +9,6 @@ import harborwatch.model.SearchText.Match;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is asked of each shard. Times run from {@code from} to {@code to}, both included. */
@@ -77,7 +75,7 @@ sealed interface Question {
     default void write(ByteWriter out) {
         switch (this) {
             case Tracks tracks -> {
-                out.putByte(0).putVarint(tracks.ids.length).putLongs(tracks.ids, tracks.ids.length);
+                out.putByte(0).putLongArray(tracks.ids);
                 out.putLong(tracks.from).putLong(tracks.to).putVarint(tracks.chunksEach);
             }
             case Observations observations -> observations.query.write(out.putByte(3));
@@ -90,7 +88,7 @@ sealed interface Question {
                 area.box.write(out.putByte(1));
                 writeTexts(out, area.identities);
                 out.putLong(area.from).putLong(area.to).putLong(area.stepMs).putVarint(area.points);
-                out.putVarint(area.followed.length).putLongs(area.followed, area.followed.length);
+                out.putLongArray(area.followed);
             }
             case Departed departed -> {
                 out.putByte(6).putString(departed.text).putVarint(departed.named.size());
@@ -105,21 +103,21 @@ sealed interface Question {
 
     static Question read(ByteReader in) {
         return switch (in.getByte()) {
-            case 0 -> new Tracks(readIds(in), in.getLong(), in.getLong(), in.getVarintAsInt());
+            case 0 -> new Tracks(in.getLongArray(), in.getLong(), in.getLong(), in.getVarintAsInt());
             case 1 ->
                 new Area(
                         Bbox.read(in),
-                        readTexts(in),
+                        in.getList(ByteReader::getString),
                         in.getLong(),
                         in.getLong(),
                         in.getLong(),
                         in.getVarintAsInt(),
-                        readIds(in));
+                        in.getLongArray());
             case 4 -> new BackupItems();
             case 5 -> new BackupPart(BackupItem.read(in), in.getVarintAsInt());
             case 3 -> new Observations(ObservationQuery.read(in));
             case 6 -> new Departed(in.getString(), readMatches(in), in.getVarintAsInt());
-            default -> new Identified(readTexts(in), in.getVarintAsInt());
+            default -> new Identified(in.getList(ByteReader::getString), in.getVarintAsInt());
         };
     }
 
@@ -131,17 +129,7 @@ sealed interface Question {
         return matches;
     }
 
-    private static long[] readIds(ByteReader in) {
-        return LongStream.generate(in::getLong).limit(in.getCount()).toArray();
-    }
-
     private static ByteWriter writeTexts(ByteWriter out, List<String> texts) {
-        out.putVarint(texts.size());
-        texts.forEach(out::putString);
-        return out;
-    }
-
-    private static List<String> readTexts(ByteReader in) {
-        return Stream.generate(in::getString).limit(in.getCount()).toList();
+        return out.putList(texts, (text, _) -> out.putString(text));
     }
 }

@@ -147,9 +147,7 @@ public final class Timeline implements ShardClock {
         timeline.runningMs = in.getVarint();
         timeline.stepsBack = in.getVarint();
         timeline.lastMinuteLeft = in.getVarint();
-        for (int left = in.getCount(); left > 0; left--) {
-            timeline.earlier.add(new Stretch(in.getVarint(), in.getLong()));
-        }
+        timeline.earlier.addAll(in.getList(_ -> new Stretch(in.getVarint(), in.getLong())));
         return timeline;
     }
 }

@@ -10,8 +10,4 @@ import java.util.List;
  * @param from the first time covered: later than was asked if the span was too long
  * @param hasMore further tracks were merged into it, and are left out
  */
-public record Trail(Chunk track, List<Long> mergedFrom, long from, boolean hasMore) {
-    public Trail(Chunk track, List<Long> mergedFrom) {
-        this(track, mergedFrom, 0, false);
-    }
-}
+public record Trail(Chunk track, List<Long> mergedFrom, long from, boolean hasMore) {}

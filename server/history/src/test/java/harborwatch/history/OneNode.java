@@ -92,6 +92,8 @@ final class OneNode implements Peers, Backups.Workers, AutoCloseable {
                     revised.view(),
                     none,
                     none,
+                    none,
+                    entry.hasRemaining() ? entry.get(entry.position()) : Commit.VERSION,
                     entry));
             revisions = new Revisions();
             replay();

@@ -155,6 +155,8 @@ class RecorderTest {
                 commit.encodedRevisions(),
                 piece,
                 commit.encodedLedger(),
+                ByteBuffer.allocate(0),
+                commit.origin(),
                 commit.entry());
     }
 
@@ -209,6 +211,8 @@ class RecorderTest {
                 revised.view(),
                 none,
                 none,
+                none,
+                Commit.VERSION,
                 none);
     }
 

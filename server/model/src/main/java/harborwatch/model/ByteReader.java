@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads what {@link ByteWriter} wrote. Input that ends early throws {@link FormatException}. */
 public final class ByteReader {
@@ -150,6 +153,21 @@ public final class ByteReader {
     }
 
     /** Bytes that are not UTF-8 become {@link #NOT_UTF_8}. */
+    /** Reads what {@link ByteWriter#putList} wrote. */
+    public <T> List<T> getList(Function<ByteReader, T> item) {
+        var items = new ArrayList<T>();
+        for (int left = getCount(); left > 0; left--) {
+            items.add(item.apply(this));
+        }
+        return List.copyOf(items);
+    }
+
+    public long[] getLongArray() {
+        long[] values = new long[getCount()];
+        getLongs(values, values.length);
+        return values;
+    }
+
     public String getString() {
         int length = getCount();
         int from = skip(length);

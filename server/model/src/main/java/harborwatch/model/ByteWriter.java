@@ -7,6 +7,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A growing little-endian buffer. {@link ByteReader} reads what it writes. */
@@ -100,6 +102,18 @@ public final class ByteWriter {
 
     public static long zigzag(long value) {
         return (value << 1) ^ (value >> 63);
+    }
+
+    /** The count, then the items. */
+    public <T> ByteWriter putList(Collection<T> items, BiConsumer<T, ByteWriter> item) {
+        putVarint(items.size());
+        items.forEach(each -> item.accept(each, this));
+        return this;
+    }
+
+    /** The count, then the values. */
+    public ByteWriter putLongArray(long[] values) {
+        return putVarint(values.length).putLongs(values, values.length);
     }
 
     public ByteWriter putString(String value) {

@@ -7,10 +7,12 @@ import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.model.Levels;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.hosting.HostedShards;
 import harborwatch.node.hosting.RemoteWorkers;
 import harborwatch.node.link.Detours;
+import harborwatch.stream.cluster.ClusterLevel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +60,8 @@ final class ClusterViewTest {
         var peers = new Detours(network.peersOf(id), node -> !stalled.contains(Set.of(id, node)), () -> nowMs);
         var copy = new StateCopy(
                 ClusterState.initial(Placer.found(MEMBERS, 9, new Placer.Policy(1, 5, 60_000))), peers, Runnable::run);
-        var gossip = new Gossip(peers, () -> others(id), copy, () -> nowMs, () -> nowMs);
+        var gossip =
+                new Gossip(peers, () -> others(id), copy, ClusterLevel.unsaved(Levels.OWN), () -> nowMs, () -> nowMs);
         var workers = new RemoteWorkers(peers, gossip.directory(), new HostedShards(Runnable::run));
         return new ClusterView(
                 peers,

@@ -11,6 +11,7 @@ import harborwatch.model.Levels;
 import harborwatch.model.Lineage;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
+import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
 import harborwatch.stream.commit.Arrival;
@@ -300,7 +301,8 @@ final class World {
                 ByteBuffer.allocate(0),
                 new Revisions(),
                 ByteBuffer.allocate(0),
-                ledger);
+                ledger,
+                TableChanges.NONE);
     }
 
     private static LogReader.Entry append(Shard shard, Commit.Draft draft) {

@@ -37,7 +37,6 @@ final class Founders {
         List<Report> founders = voters.stream()
                 .map(blank.reports()::get)
                 .filter(Objects::nonNull)
-                .filter(report -> !report.founding().equals(Founding.UNTOLD))
                 .toList();
         if (founders.size() < voters.size()) {
             return true;

@@ -10,7 +10,7 @@ import java.util.List;
  * @param settled the last of them in which an entry is known to have been committed, or -1
  */
 public record Lineage(List<Long> eras, long settled) {
-    /** That of an empty log. A replica of 0.12.0 tells none, so its log passes for kin of any other. */
+    /** That of an empty log, which is kin of any other. */
     public static final Lineage NONE = new Lineage(List.of(), -1);
 
     boolean has(long era) {

@@ -92,10 +92,7 @@ public sealed interface Message {
      * @param met the runs that it heard from while it was blank
      * @param admitted the runs that every first member had so met
      */
-    record Founding(long run, List<Long> met, List<Long> admitted) {
-        /** By a replica of 0.12.0. */
-        public static final Founding UNTOLD = new Founding(0, List.of(), List.of());
-    }
+    record Founding(long run, List<Long> met, List<Long> admitted) {}
 
     /** What a replica knows of its own disk. The ordinals are sent. */
     enum Trust {

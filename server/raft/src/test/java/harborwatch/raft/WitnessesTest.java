@@ -18,7 +18,15 @@ class WitnessesTest {
     private static final List<Integer> THREE = List.of(1, 2, 3);
     private static final List<Integer> FIVE = List.of(1, 2, 3, 4, 5);
     private static final Report BLANK = new Report(
-            0, 0, LogEnd.EMPTY, INCOMPLETE, Voters.of(THREE), false, Lineage.NONE, Message.Founding.UNTOLD, false);
+            0,
+            0,
+            LogEnd.EMPTY,
+            INCOMPLETE,
+            Voters.of(THREE),
+            false,
+            Lineage.NONE,
+            new Message.Founding(0, List.of(), List.of()),
+            false);
 
     @Test
     void aBrandNewLogStartsOnlyWhenAllItsMembersSaySo() {
@@ -78,7 +86,7 @@ class WitnessesTest {
                 Voters.of(List.of(1, 2, 4)),
                 false,
                 Lineage.NONE,
-                Message.Founding.UNTOLD,
+                new Message.Founding(0, List.of(), List.of()),
                 false);
 
         assertThat(heard(old, behind, rejoining).areEnough()).isFalse();
@@ -96,7 +104,7 @@ class WitnessesTest {
                 Voters.of(FIVE),
                 true,
                 Lineage.NONE,
-                Message.Founding.UNTOLD,
+                new Message.Founding(0, List.of(), List.of()),
                 false);
 
         assertThat(heard(BLANK, leader, follower, follower, follower).leaveNoPromiseOpen())
@@ -109,7 +117,15 @@ class WitnessesTest {
 
     private static Report report(Trust trust, List<Integer> voters) {
         return new Report(
-                2, 0, new LogEnd(2, 9), trust, Voters.of(voters), false, Lineage.NONE, Message.Founding.UNTOLD, false);
+                2,
+                0,
+                new LogEnd(2, 9),
+                trust,
+                Voters.of(voters),
+                false,
+                Lineage.NONE,
+                new Message.Founding(0, List.of(), List.of()),
+                false);
     }
 
     private static Witnesses heard(Report... fromNodeOneOn) {

@@ -152,7 +152,7 @@ final class EndedWays {
     }
 
     private static List<Pose> readPoses(ByteReader in) {
-        return Stream.generate(() -> Pose.readWhole(in)).limit(in.getCount()).toList();
+        return in.getList(Pose::readWhole);
     }
 
     private static TableRow.Key keyOf(Ended over, long part) {

@@ -72,11 +72,9 @@ public final class Figure {
         radians = in.getDouble();
         xAxis = centre.ortho();
         yAxis = S2Point.crossProd(centre, xAxis);
-        edges = new EdgeTree(Stream.generate(() -> Stream.generate(() -> new Coordinate(in.getDouble(), in.getDouble()))
-                        .limit(in.getCount())
-                        .toArray(Coordinate[]::new))
+        edges = new EdgeTree(in.getList(_ -> Stream.generate(() -> new Coordinate(in.getDouble(), in.getDouble()))
                 .limit(in.getCount())
-                .toList());
+                .toArray(Coordinate[]::new)));
     }
 
     static Figure read(ByteReader in) {

@@ -6,7 +6,6 @@ import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Where a zone lies: in its figures or within {@code radiusM} of them, and between two altitudes, which may be infinite.
@@ -15,8 +14,7 @@ import java.util.stream.Stream;
  */
 public record Shape(List<Figure> figures, double radiusM, double minAltM, double maxAltM, long print) {
     public static Shape read(ByteReader in) {
-        List<Figure> figures =
-                Stream.generate(() -> Figure.read(in)).limit(in.getCount()).toList();
+        List<Figure> figures = in.getList(Figure::read);
         return new Shape(figures, in.getDouble(), in.getDouble(), in.getDouble(), in.getLong());
     }
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,10 +88,7 @@ public record ZoneHistory(Map<Cause, Long> sinceMs, List<FormerShape> formerShap
 
     public static ZoneHistory read(ByteReader in) {
         return new ZoneHistory(
-                readTimes(in),
-                Stream.generate(() -> new FormerShape(Shape.read(in), in.getVarint(), readTimes(in)))
-                        .limit(in.getCount())
-                        .toList());
+                readTimes(in), in.getList(_ -> new FormerShape(Shape.read(in), in.getVarint(), readTimes(in))));
     }
 
     private static List<FormerShape> formerShapesAfter(Zone before, Shape next, long nowMs) {

@@ -41,6 +41,6 @@ final class NamesakesNotesTest {
         last.setPosition(row, lastMs, 0, 0, 5, 0);
         last.setIdentity(row, Identity.keyOf(SHIP), SHIP);
         List<Point> points = List.of(new Point(firstMs, 0, 0, 0, 0, 0, SHIP));
-        return new Trail(new Chunk(0, 1, last, points, List.of()), List.of());
+        return new Trail(new Chunk(0, 1, last, points, List.of()), List.of(), 0, false);
     }
 }

@@ -193,7 +193,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
         var nowMs = new AtomicLong(FROM - 100 * 3_600_000L);
         var last = new TrackRows(1);
         last.add(7);
-        var trail = Optional.of(new Trail(new Chunk(0, 1, last, List.of(), List.of()), List.of()));
+        var trail = Optional.of(new Trail(new Chunk(0, 1, last, List.of(), List.of()), List.of(), 0, false));
         var notes = new NoteEndpoints(
                 registry, _ -> CompletableFuture.completedFuture(trail), () -> Instant.ofEpochMilli(nowMs.get()));
         try (var server = new TestServer(registry, "127.0.0.1", TestServer.ROOMY, notes)) {

@@ -56,6 +56,8 @@ class PromiseWatchTest {
                 none,
                 none,
                 none,
+                none,
+                Commit.VERSION,
                 none));
     }
 

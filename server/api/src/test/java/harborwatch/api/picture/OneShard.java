@@ -4,10 +4,12 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.Lineage;
 import harborwatch.model.Name;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
+import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.Picture;
 import harborwatch.picture.port.LocalShards;
@@ -152,7 +154,12 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
                 null,
                 new byte[0],
                 null,
-                Relays.NONE);
+                Relays.NONE,
+                false,
+                Levels.FIRST,
+                List.of(),
+                0,
+                false);
         ByteBuffer entry = new Commit.Draft(
                         1,
                         sequence - 1,
@@ -165,7 +172,8 @@ final class OneShard implements LocalShards, Peers, AutoCloseable {
                         ByteBuffer.allocate(0),
                         new Revisions(),
                         ByteBuffer.allocate(0),
-                        ledger)
+                        ledger,
+                        TableChanges.NONE)
                 .toEntry(new ByteWriter());
         Commit commit = Objects.requireNonNull(Commit.accept(0, new LogPosition(0, sequence - 1), sequence, 1, entry));
         last = commit;

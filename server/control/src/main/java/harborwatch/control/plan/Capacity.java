@@ -1,6 +1,5 @@
 package harborwatch.control.plan;
 
-import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.util.List;
@@ -32,12 +31,12 @@ public record Capacity(Space space, List<Integer> failedGroups, boolean heapIsFu
 
     public void write(ByteWriter out) {
         out.putByte(space.ordinal());
-        Lists.write(out, failedGroups, (group, _) -> out.putSignedVarint(group));
+        out.putList(failedGroups, (group, _) -> out.putSignedVarint(group));
         out.putByte(heapIsFull ? 1 : 0);
     }
 
     public static Capacity read(ByteReader in) {
         return new Capacity(
-                Space.values()[in.getByte()], Lists.read(in, _ -> (int) in.getSignedVarint()), in.getByte() == 1);
+                Space.values()[in.getByte()], in.getList(_ -> (int) in.getSignedVarint()), in.getByte() == 1);
     }
 }

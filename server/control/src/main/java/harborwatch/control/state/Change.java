@@ -1,6 +1,5 @@
 package harborwatch.control.state;
 
-import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -21,7 +20,7 @@ public sealed interface Change
             case NewTopology.TAG -> new NewTopology(Topology.read(in));
             case TopologyEdit.TAG -> TopologyEdit.read(in);
             case TableEdit.TAG ->
-                new TableEdit(in.getString(), readTable(in), new HashSet<>(Lists.read(in, ByteReader::getString)));
+                new TableEdit(in.getString(), readTable(in), new HashSet<>(in.getList(ByteReader::getString)));
             case Barrier.TAG -> new Barrier(in.getVarint(), in.getVarint());
             case Resume.TAG -> new Resume(ClusterState.read(new ByteReader(in.getBlob())));
             case Leap.TAG -> new Leap(in.getVarint());
@@ -31,10 +30,8 @@ public sealed interface Change
     }
 
     static void writeTable(ByteWriter out, Map<String, String> table) {
-        Lists.write(
-                out,
-                table.entrySet(),
-                (entry, _) -> out.putString(entry.getKey()).putString(entry.getValue()));
+        out.putList(
+                table.entrySet(), (entry, _) -> out.putString(entry.getKey()).putString(entry.getValue()));
     }
 
     static Map<String, String> readTable(ByteReader in) {
@@ -61,7 +58,7 @@ public sealed interface Change
         @Override
         public void write(ByteWriter out) {
             writeTable(out.putByte(TAG).putString(table), puts);
-            Lists.write(out, removals, (key, _) -> out.putString(key));
+            out.putList(removals, (key, _) -> out.putString(key));
         }
     }
 

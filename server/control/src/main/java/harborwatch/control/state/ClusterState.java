@@ -2,7 +2,6 @@ package harborwatch.control.state;
 
 import harborwatch.control.registry.Table;
 import harborwatch.control.registry.Tables;
-import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -55,10 +54,8 @@ public record ClusterState(long version, Topology topology, Map<String, Map<Stri
     public byte[] toBytes() {
         var out = new ByteWriter().putByte(FORMAT_VERSION).putVarint(version);
         topology.write(out);
-        Lists.write(
-                out,
-                tables.entrySet(),
-                (table, _) -> Change.writeTable(out.putString(table.getKey()), table.getValue()));
+        out.putList(
+                tables.entrySet(), (table, _) -> Change.writeTable(out.putString(table.getKey()), table.getValue()));
         return out.toBytes();
     }
 

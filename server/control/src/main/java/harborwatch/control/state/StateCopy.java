@@ -1,6 +1,5 @@
 package harborwatch.control.state;
 
-import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
@@ -266,7 +265,7 @@ public final class StateCopy {
             if (bytes.length > 0) {
                 takeWhole(ClusterState.read(new ByteReader(bytes)));
             }
-            Lists.read(in, Entry::read).forEach(StateCopy.this::apply);
+            in.getList(Entry::read).forEach(StateCopy.this::apply);
         }
 
         private void takeWhole(ClusterState whole) {

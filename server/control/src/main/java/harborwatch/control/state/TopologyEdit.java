@@ -1,6 +1,5 @@
 package harborwatch.control.state;
 
-import harborwatch.control.topology.Lists;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Placement;
 import harborwatch.control.topology.Standing;
@@ -54,15 +53,13 @@ public record TopologyEdit(
 
     @Override
     public void write(ByteWriter out) {
-        Lists.write(out.putByte(TAG), members, Member::write);
-        Lists.write(
-                out,
+        out.putByte(TAG).putList(members, Member::write);
+        out.putList(
                 standings,
                 (standing, _) -> out.putVarint(standing.getKey())
                         .putByte(standing.getValue().ordinal()));
-        Lists.write(out, groups, (group, _) -> group.getValue().write(out.putSignedVarint(group.getKey())));
-        Lists.write(
-                out,
+        out.putList(groups, (group, _) -> group.getValue().write(out.putSignedVarint(group.getKey())));
+        out.putList(
                 cells,
                 (run, _) -> out.putLong(run.range().first())
                         .putLong(run.range().end())
@@ -72,10 +69,10 @@ public record TopologyEdit(
 
     static TopologyEdit read(ByteReader in) {
         return new TopologyEdit(
-                Lists.read(in, Member::read),
-                Lists.read(in, _ -> Map.entry(in.getVarintAsInt(), Standing.values()[in.getByte()])),
-                Lists.read(in, _ -> Map.entry((int) in.getSignedVarint(), Placement.read(in))),
-                Lists.read(in, _ -> new Run(new Range(in.getLong(), in.getLong()), in.getVarintAsInt())),
+                in.getList(Member::read),
+                in.getList(_ -> Map.entry(in.getVarintAsInt(), Standing.values()[in.getByte()])),
+                in.getList(_ -> Map.entry((int) in.getSignedVarint(), Placement.read(in))),
+                in.getList(_ -> new Run(new Range(in.getLong(), in.getLong()), in.getVarintAsInt())),
                 in.getByte() == 1);
     }
 

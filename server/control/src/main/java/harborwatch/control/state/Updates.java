@@ -3,7 +3,6 @@ package harborwatch.control.state;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
-import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteWriter;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +88,7 @@ final class Updates {
 
     private static Update encode(ClusterState newest, boolean isWhole, List<byte[]> entries) {
         var out = new ByteWriter().putByte(VERSION).putBlob(isWhole ? newest.toBytes() : new byte[0]);
-        Lists.write(out, entries, (entry, _) -> out.putBytes(entry, entry.length));
+        out.putList(entries, (entry, _) -> out.putBytes(entry, entry.length));
         byte[] bytes = out.toBytes();
         return new Update(Hashing.farmHashFingerprint64().hashBytes(bytes).asLong(), isWhole, newest.version(), bytes);
     }

@@ -97,26 +97,25 @@ public record Topology(
     }
 
     public void write(ByteWriter out) {
-        Lists.write(out, members.values(), Member::write);
-        Lists.write(
-                out,
+        out.putList(members.values(), Member::write);
+        out.putList(
                 standings.entrySet(),
                 (entry, _) ->
                         out.putVarint(entry.getKey()).putByte(entry.getValue().ordinal()));
-        Lists.write(out, groups.values(), Placement::write);
+        out.putList(groups.values(), Placement::write);
         cells.write(out);
         out.putByte(balancing ? 1 : 0);
     }
 
     public static Topology read(ByteReader in) {
         var members = new TreeMap<Integer, Member>();
-        Lists.read(in, Member::read).forEach(member -> members.put(member.id(), member));
+        in.getList(Member::read).forEach(member -> members.put(member.id(), member));
         var standings = new TreeMap<Integer, Standing>();
         for (int left = in.getCount(); left > 0; left--) {
             standings.put(in.getVarintAsInt(), Standing.values()[in.getByte()]);
         }
         var groups = new TreeMap<Integer, Placement>();
-        Lists.read(in, Placement::read).forEach(placement -> groups.put(CONTROLLER + groups.size(), placement));
+        in.getList(Placement::read).forEach(placement -> groups.put(CONTROLLER + groups.size(), placement));
         return new Topology(
                 Collections.unmodifiableSortedMap(members),
                 Collections.unmodifiableSortedMap(standings),

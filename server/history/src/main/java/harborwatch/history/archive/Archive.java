@@ -222,7 +222,7 @@ public final class Archive {
                         day.listing(),
                         Listing.class,
                         OBJECTS_OVER_BYTES,
-                        bytes -> new Listing(Encoding.readAll(new ByteReader(bytes), PackEntry::read)))
+                        bytes -> new Listing(new ByteReader(bytes).getList(PackEntry::read)))
                 .packs;
     }
 

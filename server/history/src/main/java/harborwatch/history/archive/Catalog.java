@@ -97,14 +97,14 @@ public record Catalog(
     }
 
     void write(ByteWriter out) {
-        Encoding.writeAll(out.putByte(series.ordinal()), days, Day::write);
+        out.putByte(series.ordinal()).putList(days, Day::write);
         Period.write(out.putLong(through).putLong(droppedBefore).putLong(expiredBefore), gaps);
     }
 
     static Catalog read(ByteReader in) {
         return new Catalog(
                 Series.values()[in.getByte()],
-                Encoding.readAll(in, Day::read),
+                in.getList(Day::read),
                 in.getLong(),
                 in.getLong(),
                 in.getLong(),

@@ -44,10 +44,9 @@ public record Day(
     void write(ByteWriter out) {
         listing.write(out.putSignedVarint(number));
         Encoding.writePeriod(span, out);
-        Encoding.writeAll(
-                out.putVarint(bytes).putSignedVarint(writtenAt),
-                Stream.ofNullable(index).toList(),
-                Piece::write);
+        out.putVarint(bytes)
+                .putSignedVarint(writtenAt)
+                .putList(Stream.ofNullable(index).toList(), Piece::write);
     }
 
     static Day read(ByteReader in) {

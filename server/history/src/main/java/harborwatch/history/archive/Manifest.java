@@ -101,7 +101,7 @@ public record Manifest(
                 .putLong(clock.stepsBack)
                 .putLong(clock.keptMs);
         out.putLong(terms.observationsMs).putLong(terms.trailsMs).putLong(terms.inForceAtKeptMs);
-        Encoding.writeAll(out, catalogs, Catalog::write);
+        out.putList(catalogs, Catalog::write);
         origin.write(out);
         byte[] compressed = Piece.compress(out.toBytes());
         return new ByteWriter()
@@ -123,7 +123,7 @@ public record Manifest(
                 in.getVarintAsInt(),
                 new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
                 new Terms(in.getLong(), in.getLong(), in.getLong()),
-                Encoding.readAll(in, Catalog::read),
+                in.getList(Catalog::read),
                 Origin.read(in));
         if (!name.equals(name(manifest.shard, manifest.version))) {
             throw ArchiveException.damaged(name);

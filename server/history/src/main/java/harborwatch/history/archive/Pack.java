@@ -24,13 +24,13 @@ public record Pack(List<Block> blocks, List<List<Piece>> pages, boolean isOld) {
     }
 
     void write(ByteWriter head) {
-        Encoding.writeAll(head.putByte(VERSION), blocks, (block, out) -> {
+        head.putByte(VERSION).putList(blocks, (block, out) -> {
             block.piece.writeWithoutName(out);
             block.box.write(out);
             Encoding.writePeriod(block.span, out);
             out.putByte(block.hasEmergency ? 1 : 0);
         });
-        Encoding.writeAll(head, pages, (ofIndex, out) -> Encoding.writeAll(out, ofIndex, Piece::writeWithoutName));
+        head.putList(pages, (ofIndex, out) -> out.putList(ofIndex, Piece::writeWithoutName));
         if (!isOld) {
             head.putByte(0);
         }
@@ -39,11 +39,9 @@ public record Pack(List<Block> blocks, List<List<Piece>> pages, boolean isOld) {
     static Pack read(String object, ByteReader head) {
         head.expectVersion("an object of the archive", VERSION);
         return new Pack(
-                Encoding.readAll(
-                        head,
-                        in -> new Block(
-                                Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
-                Encoding.readAll(head, ofIndex -> Encoding.readAll(ofIndex, in -> Piece.read(object, in))),
+                head.getList(in ->
+                        new Block(Piece.read(object, in), Bbox.read(in), Encoding.readPeriod(in), in.getByte() != 0)),
+                head.getList(ofIndex -> ofIndex.getList(in -> Piece.read(object, in))),
                 head.remaining() == 0);
     }
 }

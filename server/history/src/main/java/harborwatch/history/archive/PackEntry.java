@@ -23,7 +23,7 @@ public record PackEntry(
         head.write(out);
         Encoding.writePeriod(span, out);
         out.putVarint(rawBytes).putSignedVarint(writtenAt);
-        Encoding.writeAll(out, items, (item, _) -> out.putLong(item));
+        out.putList(items, (item, _) -> out.putLong(item));
         out.putByte(isMerged ? 1 : 0).putSignedVarint(holds);
     }
 
@@ -33,7 +33,7 @@ public record PackEntry(
                 Encoding.readPeriod(in),
                 in.getVarint(),
                 in.getSignedVarint(),
-                Encoding.readAll(in, ByteReader::getLong),
+                in.getList(ByteReader::getLong),
                 in.getByte() != 0,
                 in.getSignedVarint());
     }

@@ -102,7 +102,7 @@ final class Revision {
                                 .upload(
                                         archive.store,
                                         prefix(series, number),
-                                        out -> Encoding.writeAll(out, sorted, PackEntry::write)),
+                                        out -> out.putList(sorted, PackEntry::write)),
                         packs.stream()
                                 .map(PackEntry::span)
                                 .reduce(Period::spanning)

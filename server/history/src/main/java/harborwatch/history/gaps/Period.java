@@ -85,9 +85,7 @@ public record Period(long from, long to) {
     }
 
     public static List<Period> read(ByteReader in) {
-        return Stream.generate(() -> new Period(in.getLong(), in.getLong()))
-                .limit(in.getCount())
-                .toList();
+        return in.getList(_ -> new Period(in.getLong(), in.getLong()));
     }
 
     /** The time itself, or the moment after the period that holds it. */

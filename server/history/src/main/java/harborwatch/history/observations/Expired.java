@@ -51,10 +51,6 @@ record Expired(long below, List<End> ends) {
     }
 
     static Expired read(ByteReader in) {
-        return new Expired(
-                in.getVarint(),
-                Stream.generate(() -> new End(in.getLong(), in.getLong()))
-                        .limit(in.getCount())
-                        .toList());
+        return new Expired(in.getVarint(), in.getList(_ -> new End(in.getLong(), in.getLong())));
     }
 }

@@ -6,7 +6,6 @@ import harborwatch.stream.segment.Lanes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * One replica's observations at one moment, as its checkpoint holds them.
@@ -27,8 +26,7 @@ public record Holdings(List<Segment> stored, Segment open, ByteBuffer[] openLane
     }
 
     public static Holdings read(ByteReader in) {
-        List<Segment> stored =
-                Stream.generate(() -> Segment.read(in)).limit(in.getCount()).toList();
+        List<Segment> stored = in.getList(Segment::read);
         Segment open = Segment.read(in);
         ByteBuffer[] lanes = new ByteBuffer[Lanes.COUNT];
         Arrays.setAll(lanes, _ -> in.take(in.getCount()));

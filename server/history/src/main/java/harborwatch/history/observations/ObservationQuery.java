@@ -17,7 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * @param tracks empty for any
  * @param identities empty for any; else keys, such as those of one identity's spellings, of which the observation itself carries one
  * @param sensor empty for any
- * @param onlyLate only late positions are wanted. A node of 0.12.0 gives the others too.
+ * @param onlyLate only late positions are wanted.
  */
 public record ObservationQuery(
         Cursor after,
@@ -103,12 +103,11 @@ public record ObservationQuery(
         identities.longStream().skip(1).forEach(out::putLong);
     }
 
-    /** It must be the last thing in its input, since those of earlier releases are shorter. */
+    /** Takes the rest of the input. */
     public static ObservationQuery read(ByteReader in) {
         Cursor after = Cursor.read(in);
         Cursor through = Cursor.read(in);
-        long[] tracks = new long[in.getCount()];
-        in.getLongs(tracks, tracks.length);
+        long[] tracks = in.getLongArray();
         var identities = new LongArraySet(new long[] {in.getLong()});
         identities.remove(Identity.NONE);
         var query = new ObservationQuery(
@@ -119,7 +118,7 @@ public record ObservationQuery(
                 in.getString(),
                 Bbox.read(in),
                 in.getVarintAsInt(),
-                in.remaining() > 0 && in.getByte() != 0);
+                in.getByte() != 0);
         while (in.remaining() > 0) {
             identities.add(in.getLong());
         }

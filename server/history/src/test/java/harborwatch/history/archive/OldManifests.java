@@ -34,8 +34,7 @@ public final class OldManifests {
         Pack head = archive.open(out.upload(store, "shard-0/1-"));
         Piece old = out.upload(store, "shard-0/1-", new Pack(head.blocks(), head.pages(), true)::write);
         packs.set(0, new PackEntry(old, first.span(), first.rawBytes(), first.writtenAt(), first.items(), true, 0));
-        Piece listing =
-                new PackWriter().upload(store, "shard-0/1-", all -> Encoding.writeAll(all, packs, PackEntry::write));
+        Piece listing = new PackWriter().upload(store, "shard-0/1-", all -> all.putList(packs, PackEntry::write));
         rewrite(
                 store,
                 List.of(),

@@ -78,6 +78,8 @@ class ObservationStoreTest {
                 none,
                 none,
                 none,
+                none,
+                Commit.VERSION,
                 none);
         if (part.hasRemaining()) {
             store.add(SegmentPart.read(part), commit);

@@ -4,7 +4,6 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
 import harborwatch.model.CellMap;
-import harborwatch.model.Levels;
 import harborwatch.model.OverloadedAreas;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory;
@@ -26,10 +25,6 @@ public final class ClusterDirectory implements Directory {
     private volatile long readersLagMs;
     private volatile double usedShare;
     private volatile BitSet stopped = new BitSet();
-
-    public ClusterDirectory(StateCopy copy) {
-        this(copy, ClusterLevel.unsaved(Levels.OWN));
-    }
 
     ClusterDirectory(StateCopy copy, ClusterLevel level) {
         this.copy = copy;

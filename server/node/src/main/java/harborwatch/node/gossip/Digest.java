@@ -1,6 +1,5 @@
 package harborwatch.node.gossip;
 
-import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import java.nio.ByteBuffer;
@@ -35,7 +34,7 @@ record Digest(boolean wantsReply, ClockNews clock, List<Entry> entries, int[] be
     ByteBuffer encode() {
         var out = new ByteWriter().putByte(VERSION).putByte(wantsReply ? 1 : 0);
         clock.write(out);
-        Lists.write(out, entries, Entry::write);
+        out.putList(entries, Entry::write);
         ByteBuffer numbers = ByteBuffer.allocate(beats.length * Integer.BYTES);
         numbers.asIntBuffer().put(beats);
         return out.putBytes(numbers).view();
@@ -45,7 +44,7 @@ record Digest(boolean wantsReply, ClockNews clock, List<Entry> entries, int[] be
         var in = new ByteReader(bytes).expectVersion("gossip", VERSION);
         boolean wantsReply = in.getByte() == 1;
         ClockNews clock = ClockNews.read(in);
-        List<Entry> entries = Lists.read(in, Entry::read);
+        List<Entry> entries = in.getList(Entry::read);
         int[] beats = new int[in.remaining() / Integer.BYTES];
         in.take(in.remaining()).slice().asIntBuffer().get(beats);
         return new Digest(wantsReply, clock, entries, beats);

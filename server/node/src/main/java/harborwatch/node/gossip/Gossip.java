@@ -5,7 +5,6 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
-import harborwatch.model.Levels;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
 import harborwatch.node.gossip.Heartbeat.Claim;
@@ -82,11 +81,6 @@ public final class Gossip {
     private List<Integer> inTurn = List.of();
     private Object announced = List.of();
     private int turn;
-
-    public Gossip(
-            Peers peers, Supplier<Set<Integer>> others, StateCopy copy, LongSupplier wallMs, LongSupplier monotonicMs) {
-        this(peers, others, copy, ClusterLevel.unsaved(Levels.OWN), wallMs, monotonicMs);
-    }
 
     public Gossip(
             Peers peers,

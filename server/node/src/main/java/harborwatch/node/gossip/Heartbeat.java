@@ -69,9 +69,9 @@ public record Heartbeat(
 
     byte[] encode() {
         var out = new ByteWriter();
-        Lists.write(out, claims, Claim::write);
+        out.putList(claims, Claim::write);
         out.putVarint(stateVersion).putByte(condition.standingBy() ? 1 : 0).putString(condition.waiting());
-        Lists.write(out, condition.reports(), GroupReport::write);
+        out.putList(condition.reports(), GroupReport::write);
         condition.capacity().write(out);
         Lists.writeInts(out, followers.slow());
         Lists.writeInts(out, followers.prompt());
@@ -82,9 +82,9 @@ public record Heartbeat(
     static Heartbeat decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         return new Heartbeat(
-                Lists.read(in, Claim::read),
+                in.getList(Claim::read),
                 in.getVarint(),
-                new Condition(in.getByte() == 1, in.getString(), Lists.read(in, GroupReport::read), Capacity.read(in)),
+                new Condition(in.getByte() == 1, in.getString(), in.getList(GroupReport::read), Capacity.read(in)),
                 new FollowerPace.Verdicts(Lists.readInts(in), Lists.readInts(in)),
                 in.getVarint(),
                 in.getString(),

@@ -358,7 +358,8 @@ final class ContactTest {
                     .collect(Collectors.toSet());
             var witness = new Witness(OptionalLong.empty(), _ -> {});
             var copy = new StateCopy(founding, peers, Runnable::run, witness::beforeVersion);
-            var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
+            var gossip =
+                    new Gossip(peers, () -> others, copy, ClusterLevel.unsaved(Levels.OWN), () -> nowMs, () -> nowMs);
             var contact = new Contact(
                     gossip,
                     copy,

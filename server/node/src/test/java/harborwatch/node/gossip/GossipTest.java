@@ -7,8 +7,10 @@ import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.model.Levels;
 import harborwatch.node.FakeNetwork;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory.Leader;
 import java.util.List;
 import java.util.Map;
@@ -223,6 +225,7 @@ final class GossipTest {
                         own.peersOf(id),
                         () -> Set.of(3 - id, 3, 4),
                         new StateCopy(state, own.peersOf(id), Runnable::run),
+                        ClusterLevel.unsaved(Levels.OWN),
                         () -> trueTimeMs,
                         () -> 0))
                 .toList();
@@ -246,6 +249,14 @@ final class GossipTest {
                 ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
         long bootMs = trueTimeMs - id * 1000L;
         var others = NODES.stream().filter(node -> node != id).collect(Collectors.toSet());
-        running.put(id, new Gossip(peers, () -> others, copy, () -> trueTimeMs, () -> trueTimeMs - bootMs));
+        running.put(
+                id,
+                new Gossip(
+                        peers,
+                        () -> others,
+                        copy,
+                        ClusterLevel.unsaved(Levels.OWN),
+                        () -> trueTimeMs,
+                        () -> trueTimeMs - bootMs));
     }
 }

@@ -7,8 +7,10 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.node.FakeNetwork;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory.Leader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -136,6 +138,7 @@ final class LargeGossipTest {
                 .filter(node -> node != id)
                 .boxed()
                 .collect(Collectors.toSet());
-        running.put(id, new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs));
+        running.put(
+                id, new Gossip(peers, () -> others, copy, ClusterLevel.unsaved(Levels.OWN), () -> nowMs, () -> nowMs));
     }
 }

@@ -2,6 +2,7 @@ package harborwatch.picture.alerts;
 
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.model.Lineage;
 import harborwatch.model.Revisions;
 import harborwatch.model.TableChanges;
@@ -68,13 +69,26 @@ final class AlertLog {
                         ByteBuffer.allocate(0),
                         new Revisions(),
                         ByteBuffer.allocate(0),
-                        new Ledger(0, new IdSet(), List.of(), none, none, null, new byte[0], null, Relays.NONE),
+                        new Ledger(
+                                0,
+                                new IdSet(),
+                                List.of(),
+                                none,
+                                none,
+                                null,
+                                new byte[0],
+                                null,
+                                Relays.NONE,
+                                false,
+                                Levels.FIRST,
+                                List.of(),
+                                0,
+                                false),
                         new TableChanges(
                                 rowsOf(puts),
                                 List.of(),
                                 released.stream().map(AlertRows::keyOf).toList(),
-                                reanchored),
-                        List.of())
+                                reanchored))
                 .toEntry(new ByteWriter());
         if (afterStray) {
             entries.add(new Entry(entries.size(), 2, entry));

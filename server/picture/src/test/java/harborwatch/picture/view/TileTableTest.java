@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Kind;
+import harborwatch.model.Levels;
 import harborwatch.model.Lineage;
 import harborwatch.model.Names;
 import harborwatch.model.Revisions;
 import harborwatch.model.Status;
+import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.follow.Area;
 import harborwatch.stream.commit.Commit;
@@ -63,7 +65,20 @@ class TileTableTest {
     private static Commit endOnTheReceiver() {
         ShardCounters received = ShardCounters.ZERO.raise(0, 1);
         var ledger = new Ledger(
-                0, new IdSet(), List.of(), received, ShardCounters.ZERO, null, new byte[0], null, Relays.NONE);
+                0,
+                new IdSet(),
+                List.of(),
+                received,
+                ShardCounters.ZERO,
+                null,
+                new byte[0],
+                null,
+                Relays.NONE,
+                false,
+                Levels.FIRST,
+                List.of(),
+                0,
+                false);
         ByteBuffer none = ByteBuffer.allocate(0);
         var draft = new Commit.Draft(
                 1,
@@ -77,7 +92,8 @@ class TileTableTest {
                 none,
                 new Revisions(),
                 none,
-                ledger);
+                ledger,
+                TableChanges.NONE);
         return Objects.requireNonNull(Commit.accept(1, new LogPosition(0, 0), 1, 1, draft.toEntry(new ByteWriter())));
     }
 

@@ -7,7 +7,6 @@ import harborwatch.raft.Eras;
 import harborwatch.raft.LogEnd;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,20 +53,13 @@ public record Checkpoint(
         return new Checkpoint(
                 end,
                 version == 1 ? membersOfRatis(in) : members(in),
-                version < 3 ? List.of() : forks(in),
+                version < 3 ? List.of() : in.getList(_ -> new LogEnd(in.getLong(), in.getLong())),
                 in.getLong(),
                 in.take(in.getCount()));
     }
 
-    private static List<LogEnd> forks(ByteReader in) {
-        return Stream.generate(() -> new LogEnd(in.getLong(), in.getLong()))
-                .limit(in.getCount())
-                .toList();
-    }
-
     private static Entry.@Nullable Members members(ByteReader in) {
-        List<Integer> voters =
-                Stream.generate(in::getVarintAsInt).limit(in.getCount()).toList();
+        List<Integer> voters = in.getList(ByteReader::getVarintAsInt);
         return voters.isEmpty() ? null : new Entry.Members(in.getLong(), in.getLong(), voters);
     }
 

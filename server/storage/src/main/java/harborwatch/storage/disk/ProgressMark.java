@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +44,7 @@ public final class ProgressMark {
         try {
             ByteReader in = new ByteReader(bytes).expectVersion("progress mark", VERSION);
             Progress found = new Progress(in.getLong(), new LogEnd(in.getLong(), in.getLong()));
-            List<Integer> voters =
-                    Stream.generate(in::getVarintAsInt).limit(in.getCount()).toList();
+            List<Integer> voters = in.getList(ByteReader::getVarintAsInt);
             DurableFiles.unseal(
                     Arrays.copyOf(bytes, bytes.length - in.remaining() + Integer.BYTES), "the progress mark");
             return new Mark(found, voters);

@@ -11,7 +11,6 @@ import harborwatch.raft.Voters;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Raft's messages as bytes. The links' greeting has the version. Entries' payloads are never copied. */
 public final class MessageCodec {
@@ -184,15 +183,11 @@ public final class MessageCodec {
         }
 
         List<Integer> nodes() {
-            List<Integer> nodes = new ArrayList<>();
-            for (int left = bytes.getCount(); left > 0; left--) {
-                nodes.add(bytes.getVarintAsInt());
-            }
-            return nodes;
+            return bytes.getList(ByteReader::getVarintAsInt);
         }
 
         List<Long> numbers() {
-            return Stream.generate(this::number).limit(bytes.getCount()).toList();
+            return bytes.getList(ByteReader::getLong);
         }
 
         Message report(long term) {
@@ -201,10 +196,9 @@ public final class MessageCodec {
             Message.Trust trust = Message.Trust.values()[bytes.getByte()];
             Voters voters = Voters.decode(nodes());
             boolean settledLeader = flag();
-            // 0.12.0 neither sends nor reads the rest.
-            boolean hasMore = bytes.remaining() > 0;
-            Lineage lineage = hasMore ? new Lineage(numbers(), number()) : Lineage.NONE;
-            var founding = hasMore ? new Message.Founding(number(), numbers(), numbers()) : Message.Founding.UNTOLD;
+            var lineage = new Lineage(numbers(), number());
+            var founding = new Message.Founding(number(), numbers(), numbers());
+            // 0.13.0 ends here.
             boolean intact = bytes.remaining() > 0 && flag();
             return new Message.Report(term, run, end, trust, voters, settledLeader, lineage, founding, intact);
         }

@@ -6,7 +6,6 @@ import harborwatch.model.Lineage;
 import harborwatch.model.PackedRows;
 import harborwatch.model.Revisions;
 import harborwatch.model.Sections;
-import harborwatch.model.Succession;
 import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import java.nio.ByteBuffer;
@@ -43,7 +42,7 @@ public record Commit(
         ByteBuffer summaryPiece,
         ByteBuffer encodedLedger,
         ByteBuffer encodedTables,
-        ByteBuffer encodedSuccessions,
+
         int origin,
         ByteBuffer entry) {
     /** A worker appends no more records than this before the first of them is committed. */
@@ -61,47 +60,12 @@ public record Commit(
     public static final int LEDGER = 7;
     public static final int ORIGIN = 8;
     private static final int TABLES = 9;
+    /** Earlier releases wrote it, and none has read it. */
     private static final int SUCCESSIONS = 10;
+
     private static final int SUMMARY_PIECE = Sections.FIRST_OPTIONAL;
 
     private static final int FIRST_VERSION = 1;
-    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
-
-    /** One that says nothing of tables. */
-    public Commit(
-            int shard,
-            long previous,
-            LogPosition position,
-            long epoch,
-            long logTime,
-            ShardCounters dependencies,
-            PackedRows rows,
-            long[] released,
-            ByteBuffer encodedLineage,
-            ByteBuffer observations,
-            ByteBuffer encodedRevisions,
-            ByteBuffer summaryPiece,
-            ByteBuffer encodedLedger,
-            ByteBuffer entry) {
-        this(
-                shard,
-                previous,
-                position,
-                epoch,
-                logTime,
-                dependencies,
-                rows,
-                released,
-                encodedLineage,
-                observations,
-                encodedRevisions,
-                summaryPiece,
-                encodedLedger,
-                NOTHING,
-                NOTHING,
-                entry.hasRemaining() ? entry.get(entry.position()) : VERSION,
-                entry);
-    }
 
     /** A record as the worker composes it, before the log has had its say. */
     public record Draft(
@@ -117,39 +81,7 @@ public record Commit(
             Revisions revisions,
             ByteBuffer summaryPiece,
             Ledger ledger,
-            TableChanges tables,
-            List<Succession> successions) {
-
-        /** One that says nothing of tables. */
-        public Draft(
-                long epoch,
-                long previous,
-                long sequence,
-                long logTime,
-                ShardCounters dependencies,
-                TrackRows tracks,
-                long[] released,
-                Lineage lineage,
-                ByteBuffer observations,
-                Revisions revisions,
-                ByteBuffer summaryPiece,
-                Ledger ledger) {
-            this(
-                    epoch,
-                    previous,
-                    sequence,
-                    logTime,
-                    dependencies,
-                    tracks,
-                    released,
-                    lineage,
-                    observations,
-                    revisions,
-                    summaryPiece,
-                    ledger,
-                    TableChanges.NONE,
-                    List.of());
-        }
+            TableChanges tables) {
 
         /** Composes the entry in {@code scratch}, whose earlier content is lost. */
         public ByteBuffer toEntry(ByteWriter scratch) {
@@ -160,7 +92,7 @@ public record Commit(
             scratch.putSection(LINEAGE, lineage::write).putSection(OBSERVATIONS, observations);
             scratch.putSection(REVISIONS, revisions::write).putSection(LEDGER, ledger::write);
             scratch.putSection(TABLES, tables::write);
-            scratch.putSection(SUCCESSIONS, body -> Succession.write(body, successions));
+
             scratch.putSection(SUMMARY_PIECE, summaryPiece);
             return ByteBuffer.wrap(scratch.toBytes());
         }
@@ -207,7 +139,6 @@ public record Commit(
                 sections.bytes(SUMMARY_PIECE),
                 sections.bytes(LEDGER),
                 sections.bytes(TABLES),
-                sections.bytes(SUCCESSIONS),
                 origin,
                 whole);
     }
@@ -299,11 +230,6 @@ public record Commit(
 
     public TableChanges tables() {
         return TableChanges.read(new ByteReader(encodedTables));
-    }
-
-    /** Those that no merged row states. */
-    public List<Succession> successions() {
-        return Succession.read(new ByteReader(encodedSuccessions));
     }
 
     public Revisions revisions() {

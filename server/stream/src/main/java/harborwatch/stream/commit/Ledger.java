@@ -57,33 +57,6 @@ public record Ledger(
     private static final int TRACKED_UNTIL = Sections.FIRST_OPTIONAL;
     private static final int OWNERSHIP_CHECKED = Sections.FIRST_OPTIONAL + 1;
 
-    public Ledger(
-            long tracksBorn,
-            IdSet savedIds,
-            List<Transfer> transfers,
-            ShardCounters received,
-            ShardCounters delivered,
-            @Nullable CellMap ownership,
-            byte[] sensorModels,
-            @Nullable Doubt doubt,
-            Relays relays) {
-        this(
-                tracksBorn,
-                savedIds,
-                transfers,
-                received,
-                delivered,
-                ownership,
-                sensorModels,
-                doubt,
-                relays,
-                false,
-                Levels.FIRST,
-                List.of(),
-                0,
-                false);
-    }
-
     public Ledger with(IdSet ids) {
         return new Ledger(
                 tracksBorn,
@@ -141,15 +114,12 @@ public record Ledger(
 
     static Ledger read(ByteReader in, Function<ByteReader, IdSet> ids) {
         Sections sections = Sections.read("a record's ledger", in, ARRIVALS);
-        var transfers = new ArrayList<Transfer>();
-        for (ByteReader each = sections.reader(TRANSFERS); each.remaining() > 0; ) {
-            transfers.add(Transfer.read(each));
-        }
+
         ByteReader counts = sections.reader(COUNTS);
         return new Ledger(
                 counts.getVarint(),
                 ids.apply(sections.reader(SAVED_IDS)),
-                transfers,
+                allIn(sections.reader(TRANSFERS), Transfer::read),
                 ShardCounters.read(counts),
                 ShardCounters.read(counts),
                 sections.has(OWNERSHIP) ? CellMap.read(sections.reader(OWNERSHIP)) : null,
@@ -158,7 +128,7 @@ public record Ledger(
                 sections.has(RELAYS) ? Relays.read(sections.reader(RELAYS)) : Relays.NONE,
                 sections.has(OVERLAPS),
                 sections.has(LEVEL) ? sections.reader(LEVEL).getVarintAsInt() : Levels.FIRST,
-                arrivalsIn(sections),
+                allIn(sections.reader(ARRIVALS), Arrival::read),
                 sections.has(TRACKED_UNTIL) ? sections.reader(TRACKED_UNTIL).getLong() : 0,
                 sections.has(OWNERSHIP_CHECKED));
     }
@@ -174,14 +144,14 @@ public record Ledger(
     }
 
     static List<Arrival> readArrivals(ByteReader in) {
-        return arrivalsIn(Sections.read("a record's ledger", in, ARRIVALS));
+        return allIn(Sections.read("a record's ledger", in, ARRIVALS).reader(ARRIVALS), Arrival::read);
     }
 
-    private static List<Arrival> arrivalsIn(Sections sections) {
-        var arrivals = new ArrayList<Arrival>();
-        for (ByteReader each = sections.reader(ARRIVALS); each.remaining() > 0; ) {
-            arrivals.add(Arrival.read(each));
+    private static <T> List<T> allIn(ByteReader section, Function<ByteReader, T> item) {
+        var items = new ArrayList<T>();
+        while (section.remaining() > 0) {
+            items.add(item.apply(section));
         }
-        return arrivals;
+        return items;
     }
 }

@@ -26,7 +26,7 @@ public record TrackChanges(long[] released, TrackRows rows) {
     public static Summary summarise(List<Commit> commits) {
         TrackChanges changes = of(commits);
         var out = new ByteWriter(256 + 64 * changes.rows.size());
-        out.putVarint(changes.released.length).putLongs(changes.released, changes.released.length);
+        out.putLongArray(changes.released);
         PackedRows.write(out, changes.rows);
         return new Summary(
                 Summary.Kind.TRACKS,
@@ -36,8 +36,7 @@ public record TrackChanges(long[] released, TrackRows rows) {
     }
 
     static TrackChanges read(ByteReader in) {
-        long[] released = new long[in.getCount()];
-        in.getLongs(released, released.length);
+        long[] released = in.getLongArray();
         return new TrackChanges(released, PackedRows.read(in));
     }
 

@@ -2,7 +2,7 @@ package harborwatch.stream.log;
 
 import java.util.function.BiPredicate;
 
-/** Keeps nothing, for running a machine's code only to compile or to time it. */
+/** Keeps nothing and misses nothing, for running a machine's code only to compile it, time it or read a checkpoint. */
 public final class ForgetfulStore implements KeyValueStore {
     @Override
     public void put(byte[] key, byte[] value) {}
@@ -17,4 +17,7 @@ public final class ForgetfulStore implements KeyValueStore {
     public long bytesOnDisk() {
         return 0;
     }
+
+    @Override
+    public void markDamaged(String why) {}
 }

@@ -5,7 +5,6 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.FormatException;
 import harborwatch.model.ObservationCodec;
-import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
@@ -29,9 +28,6 @@ import harborwatch.stream.message.Message.SharedIds;
 import harborwatch.stream.message.Message.Submit;
 import harborwatch.stream.message.Message.Told;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** The form that messages take between nodes. */
 public final class MessageCodec {
@@ -55,7 +51,7 @@ public final class MessageCodec {
             }
             case Inquiry m -> {
                 out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
-                out.putVarint(m.requestIds().length).putLongs(m.requestIds(), m.requestIds().length);
+                out.putLongArray(m.requestIds());
             }
             case Answered m -> {
                 out.putByte('A').putLong(m.requestId()).putVarint(m.sequence()).putLong(m.logTime());
@@ -95,8 +91,8 @@ public final class MessageCodec {
                 out.putByte('Q').putVarint(m.shard()).putVarint(m.fromShard()).putByte(m.isSecondRound() ? 1 : 0);
                 out.putByte(m.provesLoss() ? 1 : 0).putVarint(m.confirmed()).putVarint(m.sent());
                 m.relayed().write(out);
-                out.putVarint(m.tracks().length).putLongs(m.tracks(), m.tracks().length);
-                out.putVarint(m.versions().length).putLongs(m.versions(), m.versions().length);
+                out.putLongArray(m.tracks());
+                out.putLongArray(m.versions());
                 m.savedIds().write(out);
             }
             case SharedIds m -> m.ids().write(out.putByte('i').putVarint(m.shard()));
@@ -116,11 +112,15 @@ public final class MessageCodec {
         int type = in.getByte();
         return switch (type) {
             case 'S' -> readSubmit(in);
-            case 'I' -> new Inquiry(in.getVarintAsInt(), in.getVarintAsInt(), readLongs(in));
+            case 'I' -> new Inquiry(in.getVarintAsInt(), in.getVarintAsInt(), in.getLongArray());
             case 'A' -> readAnswered(in);
             case 'K' ->
-                new Ask(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong(), readBlobs(in, QueryCodec::decodeQuery));
-            case 'T' -> new Told(in.getLong(), readBlobs(in, QueryCodec::decodeFinding));
+                new Ask(
+                        in.getVarintAsInt(),
+                        in.getVarintAsInt(),
+                        in.getLong(),
+                        in.getList(_ -> QueryCodec.decodeQuery(in.getBlob())));
+            case 'T' -> new Told(in.getLong(), in.getList(_ -> QueryCodec.decodeFinding(in.getBlob())));
             case 'D' -> new Dropped(in.getLong(), in.getByte() != 0);
             case 'M' -> new Delivery(in.getVarintAsInt(), in.getVarint(), Transfer.read(in));
             case 'R' -> new Receipt(in.getVarintAsInt(), in.getVarintAsInt(), in.getVarint());
@@ -145,8 +145,8 @@ public final class MessageCodec {
                         in.getVarint(),
                         in.getVarint(),
                         ShardCounters.read(in),
-                        readLongs(in),
-                        readLongs(in),
+                        in.getLongArray(),
+                        in.getLongArray(),
                         IdSet.read(in));
             case 'i' -> new SharedIds(in.getVarintAsInt(), IdSet.read(in));
             case 'c' -> new ClaimQuery(in.getVarintAsInt(), in.getVarintAsInt(), in.getLong());
@@ -176,8 +176,7 @@ public final class MessageCodec {
         int waitedMs = in.getInt();
         long sentAtMs = in.getLong();
         ObservationIds sought = ObservationIds.read(in);
-        // 0.10.0 neither writes nor reads this far.
-        long deadline = in.remaining() == 0 ? ObservationFormat.NO_DEADLINE : in.getLong();
+        long deadline = in.getLong();
         return new Submit(
                 shard,
                 replyNode,
@@ -191,16 +190,6 @@ public final class MessageCodec {
                 observations,
                 leaves,
                 sought);
-    }
-
-    private static <T> List<T> readBlobs(ByteReader in, Function<byte[], T> decoder) {
-        return Stream.generate(in::getBlob).limit(in.getCount()).map(decoder).toList();
-    }
-
-    private static long[] readLongs(ByteReader in) {
-        long[] values = new long[in.getCount()];
-        in.getLongs(values, values.length);
-        return values;
     }
 
     private static Answered readAnswered(ByteReader in) {

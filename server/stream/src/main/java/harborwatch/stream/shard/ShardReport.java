@@ -50,7 +50,7 @@ public record ShardReport(
             out.putFloat(load.observationsPerSecond()).putFloat(load.busyFraction());
             out.putVarint(load.lagMs()).putByte(load.movingCell() ? 1 : 0);
             load.overloaded().write(out);
-            out.putVarint(load.sampledLeaves().length).putLongs(load.sampledLeaves(), load.sampledLeaves().length);
+            out.putLongArray(load.sampledLeaves());
         }
     }
 
@@ -72,8 +72,7 @@ public record ShardReport(
         int lagMs = in.getVarintAsInt();
         boolean movingCell = in.getByte() != 0;
         OverloadedAreas overloaded = OverloadedAreas.read(in);
-        long[] leaves = new long[in.getCount()];
-        in.getLongs(leaves, leaves.length);
+        long[] leaves = in.getLongArray();
         return new Load(rate, busyFraction, lagMs, movingCell, leaves, overloaded);
     }
 }

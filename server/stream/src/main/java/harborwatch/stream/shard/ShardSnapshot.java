@@ -7,7 +7,6 @@ import harborwatch.model.TableRow;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.commit.ShardCounters;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -75,18 +74,10 @@ public record ShardSnapshot(
                 in.getLong(),
                 ShardCounters.read(in),
                 TrackRows.read(in),
-                readInTransit(in),
+                in.getList(_ -> new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), readRows(in))),
                 ShardCounters.read(in),
                 CellMap.read(in),
                 readRows(in));
-    }
-
-    private static List<InTransit> readInTransit(ByteReader in) {
-        var transfers = new ArrayList<InTransit>();
-        for (int left = in.getCount(); left > 0; left--) {
-            transfers.add(new InTransit(in.getVarintAsInt(), in.getVarint(), TrackRows.read(in), readRows(in)));
-        }
-        return transfers;
     }
 
     private static void writeRows(ByteWriter out, List<TableRow> rows) {

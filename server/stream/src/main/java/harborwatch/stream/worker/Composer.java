@@ -468,8 +468,7 @@ final class Composer {
                         step.revisions(),
                         record.summaryPiece,
                         ledger,
-                        tableChanges,
-                        step.successions())
+                        tableChanges)
                 .toEntry(scratch);
     }
 

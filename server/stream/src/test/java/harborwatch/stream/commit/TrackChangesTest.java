@@ -226,6 +226,8 @@ final class TrackChangesTest {
                 NONE,
                 summaryPiece,
                 NONE,
+                NONE,
+                Commit.VERSION,
                 NONE);
     }
 

@@ -14,11 +14,9 @@ class MessageCodecTest {
             new Submit(3, 1, 9, 5, -42, true, 123, 7, 8, new Observations(), new long[0], new ObservationIds()));
 
     @Test
-    void aSubmitHasADeadlineUnlessItComesFromTheLastRelease() {
+    void aSubmitHasADeadline() {
         assertThat(((Submit) MessageCodec.decode(bytes)).deadline()).isEqualTo(123);
-        assertThat(((Submit) MessageCodec.decode(bytes.slice(0, bytes.limit() - Long.BYTES))).deadline())
-                .isEqualTo(NO_DEADLINE);
-    }
+        }
 
     @Test
     void aSubmitNamesItsSender() {

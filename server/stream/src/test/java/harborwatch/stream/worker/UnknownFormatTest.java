@@ -10,6 +10,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Revisions;
 import harborwatch.model.Sections;
 import harborwatch.model.Status;
+import harborwatch.model.TableChanges;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UnknownFormatException;
 import harborwatch.model.Verdict;
@@ -83,7 +84,8 @@ final class UnknownFormatTest {
                         none,
                         new Revisions(),
                         none,
-                        first.ledger())
+                        first.ledger(),
+                        TableChanges.NONE)
                 .toEntry(new ByteWriter());
         rig.replica.onCommitted(0, 1, entry);
         rig.replica.onLeader(2);

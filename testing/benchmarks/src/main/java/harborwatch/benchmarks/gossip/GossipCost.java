@@ -5,8 +5,10 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellMap;
+import harborwatch.model.Levels;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Peers;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -40,7 +42,8 @@ public final class GossipCost {
                     .filter(node -> node != self)
                     .boxed()
                     .collect(Collectors.toUnmodifiableSet());
-            var gossip = new Gossip(peers, () -> others, copy, () -> nowMs, () -> nowMs);
+            var gossip =
+                    new Gossip(peers, () -> others, copy, ClusterLevel.unsaved(Levels.OWN), () -> nowMs, () -> nowMs);
             gossip.describe(new Condition(false, "", List.of(report(2 * id, id), report(2 * id + 1, id))));
             nodes.add(gossip);
         }

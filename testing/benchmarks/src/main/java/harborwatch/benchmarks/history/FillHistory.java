@@ -115,6 +115,8 @@ public final class FillHistory implements Callable<Integer> {
                 none,
                 none,
                 none,
+                none,
+                Commit.VERSION,
                 none);
     }
 }

@@ -114,6 +114,8 @@ public final class RecordPath {
                 step.revisions,
                 none,
                 none,
+                none,
+                Commit.VERSION,
                 none);
     }
 

@@ -2,10 +2,12 @@ package harborwatch.clustersim.tokens;
 
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.model.Levels;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Witness;
+import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
@@ -50,7 +52,7 @@ final class TokenNode implements Peers {
         Set<Integer> others = file.topology().members().keySet().stream()
                 .filter(node -> node != id)
                 .collect(Collectors.toSet());
-        gossip = new Gossip(this, () -> others, copy, world::nowMs, world::nowMs);
+        gossip = new Gossip(this, () -> others, copy, ClusterLevel.unsaved(Levels.OWN), world::nowMs, world::nowMs);
         contact = new Contact(
                 gossip,
                 copy,
