@@ -152,7 +152,6 @@ public final class ByteReader {
         return (int) count;
     }
 
-    /** Bytes that are not UTF-8 become {@link #NOT_UTF_8}. */
     /** Reads what {@link ByteWriter#putList} wrote. */
     public <T> List<T> getList(Function<ByteReader, T> item) {
         var items = new ArrayList<T>();
@@ -168,6 +167,7 @@ public final class ByteReader {
         return values;
     }
 
+    /** Bytes that are not UTF-8 become {@link #NOT_UTF_8}. */
     public String getString() {
         int length = getCount();
         int from = skip(length);

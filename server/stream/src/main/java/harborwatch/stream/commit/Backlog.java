@@ -26,7 +26,8 @@ public final class Backlog {
 
     private static final int MAX_ROWS = 2 * Turns.MOST_ROWS_A_SUMMARY;
 
-    private static final int BLOCK_BYTES = 1 << 20;
+    private static final int LEAST_ROOM_BYTES = 128 << 10;
+    private static final int MOST_ROOM_BYTES = 1 << 20;
 
     public interface Table {
         /** The commits are in order, and neither they nor the list may be kept. */
@@ -60,8 +61,17 @@ public final class Backlog {
     private record Held(long sequence, long logTime, int rows, Supplier<Commit> commit) {}
 
     private static final class Block {
-        final ByteWriter bytes = new ByteWriter(BLOCK_BYTES);
+        final ByteWriter bytes;
         long lastSequence;
+
+        /** With room for a few commits of this size. */
+        Block(int needed) {
+            bytes = new ByteWriter(needed + Math.clamp(3L * needed, LEAST_ROOM_BYTES, MOST_ROOM_BYTES));
+        }
+
+        boolean hasRoom(int count) {
+            return bytes.room(0).length - bytes.size() >= count;
+        }
     }
 
     public Backlog(Summary.Kind kind, Table table) {
@@ -96,9 +106,10 @@ public final class Backlog {
         for (; aside < held.size(); aside++) {
             Held whole = held.get(aside);
             Commit commit = whole.commit.get();
-            if (blocks.isEmpty()
-                    || blocks.getLast().bytes.size() + commit.entry().remaining() > BLOCK_BYTES) {
-                blocks.add(spareBlocks.isEmpty() ? new Block() : spareBlocks.pop());
+            int needed = commit.mostBytesForATable();
+            if (blocks.isEmpty() || !blocks.getLast().hasRoom(needed)) {
+                Block spare = spareBlocks.poll();
+                blocks.add(spare != null && spare.hasRoom(needed) ? spare : new Block(needed));
             }
             blocks.getLast().lastSequence = whole.sequence;
             ByteWriter block = blocks.getLast().bytes;

@@ -194,6 +194,12 @@ public record Commit(
         out.endSection(entryLength);
     }
 
+    /** A bound on what {@link #writeFor} writes. */
+    int mostBytesForATable() {
+        int unread = observations.remaining() + summaryPiece.remaining() + encodedLedger.remaining();
+        return 64 + Math.max(0, entry.remaining() - unread);
+    }
+
     /** Takes what {@link #writeFor} wrote. It lasts while those bytes do. */
     static Commit read(ByteReader in) {
         int shard = in.getVarintAsInt();

@@ -1,6 +1,5 @@
 package harborwatch.stream.message;
 
-import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.ObservationIds;
@@ -16,7 +15,7 @@ class MessageCodecTest {
     @Test
     void aSubmitHasADeadline() {
         assertThat(((Submit) MessageCodec.decode(bytes)).deadline()).isEqualTo(123);
-        }
+    }
 
     @Test
     void aSubmitNamesItsSender() {
