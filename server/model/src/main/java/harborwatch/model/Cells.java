@@ -43,11 +43,6 @@ public final class Cells {
                 .toArray();
     }
 
-    public static boolean contains(long cell, long leaf) {
-        long lowestBit = Long.lowestOneBit(cell);
-        return ((leaf & -lowestBit) | lowestBit) == cell;
-    }
-
     public static Bbox boundsOf(long cell) {
         S2LatLngRect bounds = new S2Cell(new S2CellId(cell)).getRectBound();
         return Bbox.ofDegrees(

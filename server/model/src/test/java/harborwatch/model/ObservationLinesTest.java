@@ -3,6 +3,7 @@ package harborwatch.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,28 +23,28 @@ class ObservationLinesTest {
 
     private final Observations batch = new Observations();
     private final List<String> events = new ArrayList<>();
-    private final ObservationLines lines = new ObservationLines(batch, new ObservationLines.Listener() {
+    private final ObservationLines.Listener listener = new ObservationLines.Listener() {
         @Override
-        public void onObservation(long line) {
+        public void onObservation(int line) {
             events.add(line + " ok");
         }
 
         @Override
-        public void onInvalid(long line, String detail) {
+        public void onInvalid(int line, String sensor, String detail) {
             events.add(line + " " + detail);
         }
-    });
+    };
+    private final ObservationLines lines = new ObservationLines(batch, listener, new UnknownKeys());
 
     @Test
     void writesWhatItRead() {
-        read(FULL + PLAIN, 1000);
+        read(FULL + PLAIN);
         assertThat(written()).isEqualTo(FULL + PLAIN + "\n");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 7, 64, 100_000})
-    void numbersLinesAsAnEditorDoesHoweverTheyArrive(int pieceBytes) {
-        read("\uFEFF" + PLAIN + "\r\n\r\n  \n" + "x".repeat(20_000) + "\n{\n" + PLAIN, pieceBytes);
+    @Test
+    void numbersLinesAsAnEditorDoes() {
+        read("\uFEFF" + PLAIN + "\r\n\r\n  \n" + "x".repeat(20_000) + "\n{\n" + PLAIN);
         assertThat(events)
                 .containsExactly(
                         "1 ok",
@@ -66,7 +67,7 @@ class ObservationLinesTest {
                 "\"err_minor_m\":3"
             })
     void readsOtherSpellingsAsThePlainLine(String fields) {
-        read(with(fields), 1000);
+        read(with(fields));
         assertThat(written()).isEqualTo(PLAIN + "\n");
     }
 
@@ -101,14 +102,30 @@ class ObservationLinesTest {
             "x":1}{"y":2 | more follows the object
             """)
     void saysWhatIsWrongAndKeepsTheNextLine(String fields, String detail) {
-        read(with(fields) + "\n" + PLAIN, 1000);
+        read(with(fields) + "\n" + PLAIN);
         assertThat(events.getFirst()).startsWith("1 ").contains(detail);
         assertThat(written()).isEqualTo(PLAIN + "\n");
     }
 
     @Test
+    void aPlainLineHasTheSameLimitAndTheSameUnknownKeysAsAnyOther() {
+        var unknown = new UnknownKeys();
+        var manyKeys = new StringBuilder();
+        for (int key = 0; key < 100; key++) {
+            manyKeys.append(with("\"key" + key + "\":1")).append('\n');
+        }
+        String tooLong = PLAIN.replace("}", " ".repeat(20_000) + "}");
+
+        new ObservationLines(batch, listener, unknown).readAll((manyKeys + tooLong + "\n" + PLAIN).getBytes(UTF_8));
+
+        assertThat(batch.size()).isEqualTo(101);
+        assertThat(events.get(100)).isEqualTo("101 the line has " + tooLong.length() + " bytes; the limit is 16384");
+        assertThat(unknown.list()).startsWith("key0", "key1");
+    }
+
+    @Test
     void namesAMissingFieldAndAnArray() {
-        read(PLAIN.replace("\"lat\"", "\"latitude\"") + "\n[" + PLAIN + "]", 1000);
+        read(PLAIN.replace("\"lat\"", "\"latitude\"") + "\n[" + PLAIN + "]");
         assertThat(events)
                 .containsExactly(
                         "1 lat is missing", "2 the line holds a JSON array; send JSON Lines, one object a line");
@@ -125,8 +142,7 @@ class ObservationLinesTest {
             }
             batch.clear();
             events.clear();
-            lines.feed(line, 0, line.length);
-            read("\n" + PLAIN + "\n", 1000);
+            lines.readAll(Bytes.concat(line, ("\n" + PLAIN + "\n").getBytes(UTF_8)));
             assertThat(events).hasSize(2);
             assertThat(written()).endsWith(PLAIN + "\n").doesNotContain("NaN", "Infinity");
         }
@@ -140,12 +156,8 @@ class ObservationLinesTest {
         return rest.replace("}", "," + fields + "}");
     }
 
-    private void read(String text, int pieceBytes) {
-        byte[] bytes = text.getBytes(UTF_8);
-        for (int from = 0; from < bytes.length; from += pieceBytes) {
-            lines.feed(bytes, from, Math.min(bytes.length, from + pieceBytes));
-        }
-        lines.finish();
+    private void read(String text) {
+        lines.readAll(text.getBytes(UTF_8));
     }
 
     private String written() {

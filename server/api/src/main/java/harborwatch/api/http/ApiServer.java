@@ -4,6 +4,7 @@ import harborwatch.services.ApiException;
 import harborwatch.services.access.Tokens;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Deployable;
@@ -15,7 +16,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.ServerSSLOptions;
@@ -167,8 +167,8 @@ public final class ApiServer implements AutoCloseable {
                 .setSslEngineOptions(new Handshakes(Handshakes.PER_SECOND, MOST_AWAITING_HANDSHAKES)
                         .pacing(
                                 config.tls() != null && OpenSSLEngineOptions.isAvailable()
-                                        ? new OpenSSLEngineOptions()
-                                        : new JdkSSLEngineOptions()))
+                                        ? SslProvider.OPENSSL
+                                        : SslProvider.JDK))
                 // HTTP/2 would save connections, but pin a large sender to one event loop. It would suit only
                 // many small senders behind one proxy (journal/gateway.md).
                 .setHttp2ClearTextEnabled(false)

@@ -92,6 +92,15 @@ public final class Client extends ChannelDuplexHandler {
         hold(thing, bytes);
     }
 
+    /** As {@link #reserve}, until the reply has begun. From then on it cannot be refused. */
+    public static void keepFor(RoutingContext request, Object thing, long bytes) {
+        if (request.response().headWritten()) {
+            of(request).hold(thing, bytes);
+        } else {
+            of(request).reserve(thing, bytes);
+        }
+    }
+
     /** Counts a thing until it is released or the reply has ended. One that several clients hold counts once. */
     public void hold(Object thing, long bytes) {
         claim.hold(thing, bytes);

@@ -3,6 +3,7 @@ package harborwatch.api.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.net.SSLEngineOptions;
@@ -43,8 +44,8 @@ final class Handshakes {
     }
 
     /** Vert.x tells of a connection only after its handshake, so the way in is through its engine. */
-    SSLEngineOptions pacing(SSLEngineOptions engine) {
-        return new HookedEngine(engine, Gate::new);
+    SSLEngineOptions pacing(SslProvider provider) {
+        return new HookedEngine(provider, Gate::new);
     }
 
     /** An address may take as many places as are left, so there is always one for another. */

@@ -1,28 +1,25 @@
 package harborwatch.api.http;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.net.SSLEngineOptions;
+import io.vertx.core.spi.tls.DefaultSslContextFactory;
 import io.vertx.core.spi.tls.SslContextFactory;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManagerFactory;
 
 /** A server's TLS engine whose connections get another handler than Netty's own. */
 final class HookedEngine extends SSLEngineOptions {
-    private final SSLEngineOptions engine;
+    private final SslProvider provider;
     private final BiFunction<SSLEngine, Executor, SslHandler> handlers;
 
-    HookedEngine(SSLEngineOptions engine, BiFunction<SSLEngine, Executor, SslHandler> handlers) {
-        this.engine = engine;
+    HookedEngine(SslProvider provider, BiFunction<SSLEngine, Executor, SslHandler> handlers) {
+        this.provider = provider;
         this.handlers = handlers;
     }
 
@@ -36,54 +33,15 @@ final class HookedEngine extends SSLEngineOptions {
         return new Factory();
     }
 
-    private final class Factory implements SslContextFactory {
-        private final SslContextFactory factory = engine.sslContextFactory();
-
-        @Override
-        public SslContextFactory useAlpn(boolean value) {
-            factory.useAlpn(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory forServer(ClientAuth value) {
-            factory.forServer(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory enabledProtocols(Set<String> value) {
-            factory.enabledProtocols(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory keyMananagerFactory(KeyManagerFactory value) {
-            factory.keyMananagerFactory(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory trustManagerFactory(TrustManagerFactory value) {
-            factory.trustManagerFactory(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory enabledCipherSuites(Set<String> value) {
-            factory.enabledCipherSuites(value);
-            return this;
-        }
-
-        @Override
-        public SslContextFactory applicationProtocols(List<String> value) {
-            factory.applicationProtocols(value);
-            return this;
+    private final class Factory extends DefaultSslContextFactory {
+        Factory() {
+            // Only BoringSSL's cache of sessions is switched on by this.
+            super(provider, provider == SslProvider.OPENSSL);
         }
 
         @Override
         public SslContext create() throws SSLException {
-            return new DelegatingSslContext(factory.create()) {
+            return new DelegatingSslContext(super.create()) {
                 @Override
                 protected void initEngine(SSLEngine made) {}
 

@@ -81,11 +81,7 @@ public final class Replies {
                 return;
             }
             Client client = Client.of(request);
-            if (response.headWritten()) {
-                client.hold(part, part.length);
-            } else {
-                client.reserve(part, part.length);
-            }
+            Client.keepFor(request, part, part.length);
             Consumer<Buffer> goOn = slice -> response.write(slice).onSuccess(_ -> {
                 client.release(part);
                 inParts(request, contentType, parts);

@@ -24,8 +24,8 @@ final class JsonBody implements Body, ObservationLines.Listener {
     private final ObservationLines lines;
     private final UnknownKeys unknown;
     private boolean isRead;
-    private int fedLines;
-    private int skippedLines;
+    private int passedLines;
+    private int chosenLines;
 
     JsonBody(byte[] bytes, UnknownKeys unknown) {
         this.unknown = unknown;
@@ -42,8 +42,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
             int rows = Math.min(1 + (bytes.length + bytes.length / 8) / lineBytes, ObservationFormat.MAX_PER_REQUEST);
             batch.reserve(rows);
             lineOfRow.ensureCapacity(rows);
-            lines.feed(bytes, 0, bytes.length);
-            lines.finish();
+            lines.readAll(bytes);
         }
         return new Submission(batch, lineOfRow, refused);
     }
@@ -62,26 +61,24 @@ final class JsonBody implements Body, ObservationLines.Listener {
     /** Only the chosen lines, which count from 1. */
     private Submission read(int[] chosen) {
         LineEnds.find(bytes, (from, end, _) -> {
-            if (fedLines < chosen.length && chosen[fedLines] == fedLines + skippedLines + 1) {
-                fedLines++;
-                lines.feed(bytes, from, Math.min(end + 1, bytes.length));
-            } else {
-                skippedLines++;
+            passedLines++;
+            if (chosenLines < chosen.length && chosen[chosenLines] == passedLines) {
+                chosenLines++;
+                lines.readLine(passedLines, bytes, from, end);
             }
         });
-        lines.finish();
         return new Submission(batch, lineOfRow, refused);
     }
 
     @Override
-    public void onObservation(long line) {
-        lineOfRow.add((int) line + skippedLines);
+    public void onObservation(int line) {
+        lineOfRow.add(line);
         Body.checkCount(count());
     }
 
     @Override
-    public void onInvalid(long line, String detail) {
-        refused.add(new Refusal((int) line + skippedLines, 1, lines.sensorOfInvalidLine(), Verdict.INVALID, detail));
+    public void onInvalid(int line, String sensor, String detail) {
+        refused.add(new Refusal(line, 1, sensor, Verdict.INVALID, detail));
         Body.checkCount(count());
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harborwatch.model.ObservationLines;
 import harborwatch.model.Observations;
+import harborwatch.model.UnknownKeys;
 import java.util.Arrays;
 
 /** Finds each line's id. A line that does not begin plainly with its sensor and its seq is read for that. */
@@ -15,7 +16,7 @@ final class JsonSkimmer implements LineEnds.Listener, ObservationLines.Listener 
     private final byte[] bytes;
     private final Skim skim;
     private final Observations lastRead = new Observations(1);
-    private final ObservationLines reader = new ObservationLines(lastRead, this);
+    private final ObservationLines reader = new ObservationLines(lastRead, this, new UnknownKeys());
     private int line;
     private boolean hasSignOfDistress;
     // The last plain line's sensor, and its bytes up to its seq.
@@ -41,18 +42,17 @@ final class JsonSkimmer implements LineEnds.Listener, ObservationLines.Listener 
         }
         hasSignOfDistress = hasSign;
         lastRead.clear();
-        reader.feed(bytes, from, Math.min(end + 1, bytes.length));
-        reader.finish();
+        reader.readLine(line, bytes, from, end);
     }
 
     @Override
-    public void onObservation(long linesRead) {
-        skim.add(line, lastRead.sensor[0], lastRead.seq[0], hasSignOfDistress);
+    public void onObservation(int number) {
+        skim.add(number, lastRead.sensor[0], lastRead.seq[0], hasSignOfDistress);
     }
 
     @Override
-    public void onInvalid(long linesRead, String detail) {
-        skim.add(line, null, 0, hasSignOfDistress);
+    public void onInvalid(int number, String named, String detail) {
+        skim.add(number, null, 0, hasSignOfDistress);
     }
 
     private boolean readHead(int from, int end) {

@@ -81,11 +81,7 @@ final class HttpSubscriber implements Subscriber {
             }
             client.release(this);
             try {
-                if (request.response().headWritten()) {
-                    client.hold(this, bytes);
-                } else {
-                    client.reserve(this, bytes);
-                }
+                Client.keepFor(request, this, bytes);
             } catch (ApiException noRoom) {
                 request.fail(noRoom);
                 close();

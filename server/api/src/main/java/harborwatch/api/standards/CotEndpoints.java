@@ -74,13 +74,8 @@ public final class CotEndpoints implements Endpoints {
                 long kept = BYTES_PER_TRACK * Math.max(tracks.size(), toldTracks);
                 toldTracks = tracks.size();
                 client.release(changes);
-                if (request.response().headWritten()) {
-                    client.hold(changes, kept);
-                    client.hold(tracks, tracks.bytes());
-                } else {
-                    client.reserve(changes, kept);
-                    client.reserve(tracks, tracks.bytes());
-                }
+                Client.keepFor(request, changes, kept);
+                Client.keepFor(request, tracks, tracks.bytes());
                 Replies.whileWanted(
                         request,
                         alarms(),

@@ -3,10 +3,10 @@ package harborwatch.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
@@ -33,7 +33,7 @@ final class HandshakesTest {
         var options = new HttpServerOptions()
                 .setSsl(true)
                 .setKeyCertOptions(certificate.keyCertOptions())
-                .setSslEngineOptions(new Handshakes(2, FLOOD).pacing(new JdkSSLEngineOptions()));
+                .setSslEngineOptions(new Handshakes(2, FLOOD).pacing(SslProvider.JDK));
         int port = vertx.createHttpServer(options)
                 .requestHandler(_ -> {})
                 .listen(0, "127.0.0.1")

@@ -15,6 +15,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Sources;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.model.UnknownKeys;
 import harborwatch.model.UpdateJson;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
@@ -60,16 +61,19 @@ public final class Codecs {
 
     private static int readJson(byte[] json) {
         var batch = new Observations(ROWS);
-        new ObservationLines(batch, new ObservationLines.Listener() {
-                    @Override
-                    public void onObservation(long line) {}
+        new ObservationLines(
+                        batch,
+                        new ObservationLines.Listener() {
+                            @Override
+                            public void onObservation(int line) {}
 
-                    @Override
-                    public void onInvalid(long line, String detail) {
-                        throw new IllegalStateException(detail);
-                    }
-                })
-                .feed(json, 0, json.length);
+                            @Override
+                            public void onInvalid(int line, String sensor, String detail) {
+                                throw new IllegalStateException(detail);
+                            }
+                        },
+                        new UnknownKeys())
+                .readAll(json);
         return batch.size();
     }
 
