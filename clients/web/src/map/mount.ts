@@ -7,7 +7,7 @@ import { alerts } from '../state/alerts';
 import { callDraft, draftCallAt } from '../state/calls';
 import { bearings, lastKnown, onBearings } from '../state/clues';
 import { engine } from '../state/engine';
-import { cells, mapSetting, record } from '../state/remote';
+import { cells, formerRecord, mapSetting, record } from '../state/remote';
 import { measurement } from '../state/ruler';
 import { sectors } from '../state/sectors';
 import * as store from '../state/store';
@@ -109,7 +109,8 @@ function showBase(chart: Chart, follow: Follow): void {
 function showTraffic(traffic: Traffic, follow: Follow): void {
   const trail = computed(() => {
     const { trail: recorded, selected } = store.scene.value ?? {};
-    const past = recorded ?? record.value.reply?.trail.map(([, lat, lon]): LonLat => [lon, lat]) ?? [];
+    const stored = [formerRecord, record].flatMap(({ value }) => value.reply?.trail ?? []);
+    const past = recorded ?? stored.map(([, lat, lon]): LonLat => [lon, lat]);
     if (past.length === 0 || store.page.value === 'health') return NO_POINTS;
     return selected ? [...past, [selected.track.lon, selected.track.lat] as LonLat] : past;
   });

@@ -1,8 +1,14 @@
 /** What the page asks the cluster for, beside the picture itself. */
 import { computed, signal } from '@preact/signals';
+import { padded } from '../geo/mercator';
+import { bboxParameter } from '../picture/coverage';
 import { poll } from '../server/polling';
 import type { Cell, Cluster, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
-import { page, scene, selectedId } from './store';
+import { page, scene, selectedId, status } from './store';
+
+/** How far off, and for how long, a track that probably continues a lost one is looked for. */
+const SUCCESSOR_WITHIN_M = 5000;
+const SUCCESSOR_WITHIN_MS = 900_000;
 
 export const searchText = signal('');
 /** How many this page has made. */
@@ -32,6 +38,19 @@ export const namesakes = poll<{ tracks: TrackUpdate[] }>(() => {
   const { identity, status, unconfirmed } = record.value.reply ?? {};
   return identity !== undefined && status !== 'live' && !unconfirmed && `/v1/search?q=${encodeURIComponent(identity)}`;
 }, 4000);
+/** The tracks around a selected one with no identity that has lately left the screens. */
+export const nearLost = poll<{ features: { properties: TrackUpdate }[] }>(() => {
+  const { identity, status: state, unconfirmed, time = 0, lat, lon } = record.value.reply ?? {};
+  if (identity !== undefined || state === 'live' || unconfirmed || lat === undefined || lon === undefined) return false;
+  const around = bboxParameter(padded([lon, lat, lon, lat], SUCCESSOR_WITHIN_M));
+  return status.value.nowMs - time < SUCCESSOR_WITHIN_MS && `/v1/tracks?${around}&unconfirmed=true&partial=true`;
+}, 4000);
+/** The track that the selected one probably continues. An identity has a colon, and a track's id has none. */
+export const formerId = computed(() => {
+  const { formerly = '' } = record.value.reply ?? {};
+  return formerly.includes(':') ? '' : formerly;
+});
+export const formerRecord = poll<TrackRecord>(() => formerId.value !== '' && `/v1/tracks/${formerId.value}`);
 export const matches = poll<{ tracks: TrackUpdate[]; more?: boolean }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');
   return text !== '' && `/v1/search?${new URLSearchParams({ q: text, limit: '12' }).toString()}`;

@@ -13,7 +13,7 @@ import { courseDeg, isAirborne, speedMps, titleOf, type State, type Track } from
 import type { TrackRecord } from '../server/shapes';
 import { trackOf } from '../server/updates';
 import { draftCallOf } from '../state/calls';
-import { isPartner, lastRecord, namesakes, record } from '../state/remote';
+import { formerId, isPartner, lastRecord, namesakes, nearLost, record } from '../state/remote';
 import { following, goTo, page, scene, select, selectedId, status } from '../state/store';
 import { Corrections } from './corrections';
 import { NoteCount, Notes } from './notes';
@@ -173,22 +173,24 @@ export function Details() {
   );
 }
 
-/** An identity has a colon, and a track's id has none. */
 function Formerly({ was }: { was: string }) {
-  const isTrack = !was.includes(':');
+  const isTrack = was === formerId.value;
   return (
     <p class="formerly">
       Probably <bdi>{isTrack ? `track #${was.slice(-7)}` : was}</bdi> before, but that is not certain.{' '}
+      {isTrack && 'The trail and the notes of both are shown. '}
       {isTrack && <button onClick={() => select(was)}>Show that</button>}
     </p>
   );
 }
 
-/** Where the identity of a track that has left the screens is now. Several craft can share one. */
+/** Where the identity of a track that has left the screens is now, or which track probably continues it. Craft can share an identity. */
 function Successors({ of: { identity, track: id } }: { of: TrackRecord }) {
-  const shown = namesakes.value.reply?.tracks.filter(
+  const named = namesakes.value.reply?.tracks.filter(
     (each) => each.identity === identity && each.track !== id && (each.status === 'live' || each.unconfirmed),
   );
+  const shown =
+    named ?? nearLost.value.reply?.features.map((each) => each.properties).filter((each) => each.formerly === id);
   const show = (track: Track) => {
     select(track.id);
     goTo(track);
@@ -199,7 +201,8 @@ function Successors({ of: { identity, track: id } }: { of: TrackRecord }) {
         ?.flatMap((update) => trackOf(update) ?? [])
         .map((track) => (
           <p class="successor" key={track.id}>
-            Its identity is now on track #{track.id.slice(-7)}. <button onClick={() => show(track)}>Show that</button>
+            {named ? 'Its identity is now on' : 'It is probably now'} track #{track.id.slice(-7)}.{' '}
+            <button onClick={() => show(track)}>Show that</button>
           </p>
         ))}
     </>

@@ -1,20 +1,33 @@
+import { computed } from '@preact/signals';
 import { countOf, dateText } from '../geo/units';
 import { poll } from '../server/polling';
 import { tellAny } from '../state/ask';
+import { formerId } from '../state/remote';
 import { editCount } from '../state/sectors';
 import { page, selectedId } from '../state/store';
 import { clearSent, useEdits } from './editing';
 
 const path = () => `/v1/tracks/${selectedId.value}/notes`;
-const answer = poll<{ notes: { note: string; by: string; time: number; text: string }[] }>(
-  () => page.value === 'live' && selectedId.value !== '' && path(),
-  5000,
-  editCount,
+const notesOf = (idOf: () => string) =>
+  poll<{ notes: { note: string; by: string; time: number; text: string }[] }>(
+    () => page.value === 'live' && idOf() !== '' && `/v1/tracks/${idOf()}/notes`,
+    5000,
+    editCount,
+  );
+const own = notesOf(() => selectedId.value);
+const former = notesOf(() => formerId.value);
+/** Those on the track that it probably continues come first. */
+const shown = computed(
+  () =>
+    own.value.reply && [
+      ...(former.value.reply?.notes ?? []).map((each) => ({ ...each, isFormer: true })),
+      ...own.value.reply.notes.map((each) => ({ ...each, isFormer: false })),
+    ],
 );
 
 /** The notes themselves may be out of sight, at the panel's foot. */
 export function NoteCount() {
-  const count = answer.value.reply?.notes.length ?? 0;
+  const count = shown.value?.length ?? 0;
   const reveal = () => document.querySelector('.track-notes')?.scrollIntoView({ block: 'nearest' });
   return (
     count > 0 && (
@@ -28,7 +41,7 @@ export function NoteCount() {
 /** What officers have written about the selected track. */
 export function Notes() {
   const { edit, fail, outcome } = useEdits();
-  const notes = answer.value.reply?.notes;
+  const notes = shown.value;
   const add = (form: HTMLFormElement) => {
     const text = (new FormData(form).get('text') as string).trim();
     if (text === '') fail(new Error('Not saved: the note is blank.'));
@@ -37,11 +50,12 @@ export function Notes() {
   if (!notes) return null;
   return (
     <div class="track-notes">
-      {notes.map(({ note, by, time, text }) => (
+      {notes.map(({ note, by, time, text, isFormer }) => (
         <p key={note}>
           <bdi>{text}</bdi>{' '}
           <small class="quiet">
             <bdi>{by}</bdi>, {dateText(time)}
+            {isFormer && ', on the track before'}
           </small>{' '}
           <button
             aria-label="Remove this note"

@@ -35,6 +35,30 @@ test('a track warns that its transponder has parted from it, and leads to the on
   await soon(textOf(page, '[data-fact=Track]')).toBe(formerly);
 });
 
+test('a nameless track that has ended leads to the one that probably continues it, which shows its notes', async () => {
+  const trackAt = async (lat: number) => {
+    const path = `/v1/tracks?bbox=22.99,${lat - 0.001},23.01,${lat + 0.001}`;
+    const read = async () => (await desk.cluster.read<{ features: { properties: TrackUpdate }[] }>(path)).features;
+    await soon(read).toHaveLength(1);
+    return (await read()).map(({ properties }) => properties.track).join();
+  };
+  await desk.keepReporting(...[38, 38.01].map((lat) => ({ lat, lon: 23, sensor: 'radar', err_m: 8 })));
+  const [formerly, id] = [await trackAt(38), await trackAt(38.01)];
+  await desk.cluster.save(`/v1/tracks/${formerly}/notes`, JSON.stringify({ text: 'Boarded at noon' }));
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'end', track: formerly }));
+  const profile = await desk.profile();
+  await profile.route(new RegExp(`/v1/tracks(/${id}$|\\?)`), async (route) => {
+    const json = await (await route.fetch()).text();
+    await route.fulfill({ body: json.replace(`"track":"${id}"`, `$&,"formerly":"${formerly}"`) });
+  });
+
+  const page = await desk.open(`at=38,23,12&track=${formerly}`, profile);
+  await soon(textOf(page, '.successor')).toContain(`It is probably now track #${id.slice(-7)}`);
+  await click(page, 'Show that');
+  await soon(textOf(page, '[data-fact=Track]')).toBe(id);
+  await soon(textOf(page, '.track-notes')).toMatch(/Boarded at noon.*on the track before/);
+});
+
 test('a note stays text, and goes with its track into a merge', async () => {
   await desk.keepReporting(
     { lat: 42, lon: 23, identity: 'mmsi:240000974' },
