@@ -46,12 +46,13 @@ public final class Main {
     public static void main(String[] args) {
         // Some libraries log their routine to java.util.logging.
         Logger.getLogger("").setLevel(Level.WARNING);
-        System.exit(commandLine().execute(args));
+        System.exit(commandLine(args).execute(args));
     }
 
-    public static CommandLine commandLine() {
+    /** Reading every command's options would take a node a tenth of its start, so only one that the arguments name is read. */
+    public static CommandLine commandLine(String... args) {
         var commandLine = new CommandLine(new Main());
-        Stream.of(
+        List<Class<?>> all = Stream.of(
                         ClusterCommands.all(),
                         FeedCommands.all(),
                         AccessCommands.all(),
@@ -63,8 +64,12 @@ public final class Main {
                                 WorldsCommand.class,
                                 SkiesCommand.class,
                                 ScoreCommand.class))
-                .flatMap(List::stream)
-                .forEach(commandLine::addSubcommand);
+                .<Class<?>>flatMap(List::stream)
+                .toList();
+        List<Class<?>> named = all.stream()
+                .filter(command -> args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        (named.isEmpty() ? all : named).forEach(commandLine::addSubcommand);
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::report);
     }
 

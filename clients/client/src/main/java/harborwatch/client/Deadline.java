@@ -46,7 +46,7 @@ record Deadline(long time, long ownTime) {
         if (part.isInquiry()) {
             return new Deadline(packet.doubtEndsAt(), now);
         }
-        long leftMs = isOverloaded || part.refusedAttempts() > 0
+        long leftMs = (isOverloaded || part.refusedAttempts() > 0) && !part.isBacklog()
                 ? Math.clamp(packet.sentAt + TIMELY_MS - now, 0, TIMELY_MS)
                 : Watchdog.LONGEST_WAIT_MS;
         return new Deadline(clusterTime + leftMs, now + leftMs);

@@ -40,6 +40,10 @@ final class Lane {
     /** So many stay under 32 KiB. A larger body waits its turn at the node, behind any flood under the same token. */
     private static final int SMALL_REQUEST_ROWS = 64;
 
+    // A backlog goes in small pieces, so that no live report waits long behind one.
+    private static final int MAX_BACKLOG_REQUESTS = 2;
+    private static final int BACKLOG_REQUEST_ROWS = 4_000;
+
     private static final long LARGER_EVERY_MS = 500;
 
     /** An answer came at {@code time}, when {@code added} fresh parts had joined. */
@@ -53,10 +57,12 @@ final class Lane {
     private final Queue<Part> inquiries = new ArrayDeque<>();
 
     private final Queue<Part> fresh = new ArrayDeque<>();
+    private final Queue<Part> backlog = new PriorityQueue<>(Comparator.comparingLong(part -> part.packet().sentAt));
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long added;
     private long waitingRows;
     private int requests;
+    private int backlogRequests;
     private long rowsUnderWay;
     private double recentlySaved;
     private long savedAt;
@@ -68,6 +74,10 @@ final class Lane {
     private long overloadAt = Long.MIN_VALUE / 2;
 
     synchronized void add(Part part) {
+        if (part.isBacklog()) {
+            backlog.add(part);
+            return;
+        }
         waitingRows += part.rows().size();
         if (part.isDistress()) {
             distress.add(part);
@@ -86,6 +96,11 @@ final class Lane {
      * @param isHurried whether deadlines are short. A request has that of its youngest part, which must not let a much older one be saved.
      */
     synchronized List<Part> takeRequest(long now, boolean isHurried) {
+        for (Queue<Part> queue : List.of(resends, inquiries, fresh)) {
+            while (!queue.isEmpty() && queue.element().isBacklog()) {
+                backlog.add(take(queue));
+            }
+        }
         int freeForDistress = MAX_REQUESTS + MAX_DISTRESS_REQUESTS - requests;
         boolean isUrgent = !distress.isEmpty() && freeForDistress > 0;
         Queue<Part> inDoubt = resends.isEmpty() ? inquiries : resends;
@@ -119,6 +134,33 @@ final class Lane {
             lastRequestAt = now;
         }
         return parts;
+    }
+
+    /** The same for a backlog, whose requests are counted apart. It waits while live reports do, or are refused. */
+    synchronized List<Part> takeBacklogRequest(long now) {
+        var parts = new ArrayList<Part>();
+        if (backlogRequests < MAX_BACKLOG_REQUESTS && !meetsRefusals(now) && !isBehind(now)) {
+            int room = Math.min(BACKLOG_REQUEST_ROWS, mostRows(now));
+            while (!backlog.isEmpty() && (parts.isEmpty() || backlog.element().rows().size() <= room)) {
+                room -= backlog.element().rows().size();
+                parts.add(backlog.remove());
+            }
+        }
+        backlogRequests += parts.isEmpty() ? 0 : 1;
+        return parts;
+    }
+
+    /** A backlog's few requests could not get to all of it in a long outage. */
+    synchronized List<Part> takeExpired(long now) {
+        var parts = new ArrayList<Part>();
+        while (!backlog.isEmpty() && backlog.element().packet().isExpired(now)) {
+            parts.add(backlog.remove());
+        }
+        return parts;
+    }
+
+    synchronized void onBacklogRequestEnded() {
+        backlogRequests--;
     }
 
     /** For one request. A proxy's limit is found by halving. It then doubles now and then, since the refusal may have been a passing one. */

@@ -38,12 +38,17 @@ final class Packet {
 
         /** Whether only its worker can say what becomes of a row. */
         boolean needsWorker(int row) {
-            return !isFresh() && (failedAttempts == 0 || packet.isInDoubt(row));
+            return isBacklog() || (!isFresh() && (failedAttempts == 0 || packet.isInDoubt(row)));
         }
 
         /** Whether it is sent only to learn what became of it. */
         boolean isInquiry() {
-            return failedAttempts > 0 && !isDistress && packet.isOverdue();
+            return failedAttempts > 0 && !isDistress && packet.isOverdue() && !isBacklog();
+        }
+
+        /** See {@link Outage}. */
+        boolean isBacklog() {
+            return !isDistress && packet.outage.hasHeldUp(packet.sentAt);
         }
 
         Part withRows(IntList others, boolean areDistress) {
@@ -58,6 +63,7 @@ final class Packet {
     /** One of its deadlines passed too soon, so a node has told a wrong time. */
     volatile boolean wasMistimed;
 
+    private final Outage outage;
     private final Receipt receipt;
     private final AtomicInteger unsettled;
     private final BitSet mayHaveArrived = new BitSet(0);
@@ -68,7 +74,8 @@ final class Packet {
 
     private boolean isOverdue;
 
-    Packet(Observations source, long now) {
+    Packet(Observations source, long now, Outage outage) {
+        this.outage = outage;
         observations = new Observations(source.size());
         observations.addAll(source);
         sentAt = now;

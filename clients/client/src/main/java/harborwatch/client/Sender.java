@@ -66,10 +66,12 @@ public final class Sender implements AutoCloseable {
     private final DistressLane distress = new DistressLane();
     private final Semaphore room = new Semaphore(MAX_UNSETTLED_ROWS);
     private final Watchdog watchdog;
+    private final Outage outage;
     private final Shedding shedding;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("harbor-sender").daemon().factory());
     private volatile Routes routes = Routes.UNKNOWN;
+    private volatile String lastFailure = "";
     private volatile long overloadAt = Long.MIN_VALUE / 2;
     private volatile long nodeFailedAtMs = Long.MIN_VALUE / 2;
     private long routesAskedAtMs = Long.MIN_VALUE / 2;
@@ -86,6 +88,7 @@ public final class Sender implements AutoCloseable {
         this.format = format;
         this.clock = clock;
         watchdog = new Watchdog(silenceClockMs);
+        outage = new Outage(clock);
         shedding = new Shedding(nodes, clock, this::enqueue);
         timer.scheduleWithFixedDelay(shedding::ask, 0, ASKING_INTERVAL_MS, MILLISECONDS);
         timer.scheduleWithFixedDelay(this::refreshRoutesIfDue, 0, ROUTES_INTERVAL_IN_TAKEOVER_MS, MILLISECONDS);
@@ -97,12 +100,13 @@ public final class Sender implements AutoCloseable {
      * Blocks only while four million rows are unanswered. Overload is reported, not retried; it is also the
      * verdict for rows that have queued here for a second behind a node that is answering, and for those that an
      * overloaded worker has said that it will not take, unless they repeat saved reports. Distress goes ahead of all
-     * else. A row whose attempt went unanswered is sent until it is saved, or no attempt can save it any more.
+     * else. A row whose attempt went unanswered is sent until it is saved, or no attempt can save it any more. What has waited
+     * through an outage goes after live reports, and is offered until it is 30 s old.
      *
      * @return fails only with a {@link RefusedException}, as for a bad token
      */
     public CompletableFuture<Receipt> send(Observations observations) {
-        var packet = new Packet(observations, clock.millis());
+        var packet = new Packet(observations, clock.millis(), outage);
         Part valid = packet.validRows();
         int rows = Math.min(observations.size(), MAX_UNSETTLED_ROWS);
         room.acquireUninterruptibly(rows);
@@ -204,15 +208,21 @@ public final class Sender implements AutoCloseable {
             for (List<Part> parts = lane.takeRequest(clock.millis(), isHurried);
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis(), isHurried)) {
-                ship(
-                        new Shipment(
-                                parts,
-                                Deadline.of(parts, overloadedAt, clock.millis(), routes.timeAt(monotonicMs())),
-                                rows -> noteOverload(lane, rows)),
-                        lane,
-                        nodes.choose(routes.addresses().get(worker)));
+                ship(shipmentOf(parts, overloadedAt, lane), lane, worker, false);
+            }
+            List<Part> backlog = lane.takeBacklogRequest(clock.millis());
+            if (!backlog.isEmpty()) {
+                ship(shipmentOf(backlog, overloadedAt, lane), lane, worker, true);
+            }
+            for (Part part : lane.takeExpired(clock.millis())) {
+                var _ = shipmentOf(List.of(part), overloadedAt, lane).onUnknownOutcome(lastFailure, false, clock.millis());
             }
         });
+    }
+
+    private Shipment shipmentOf(List<Part> parts, long overloadedAt, Lane lane) {
+        Deadline deadline = Deadline.of(parts, overloadedAt, clock.millis(), routes.timeAt(monotonicMs()));
+        return new Shipment(parts, deadline, rows -> noteOverload(lane, rows));
     }
 
     private void noteOverload(Lane lane, int rows) {
@@ -220,7 +230,9 @@ public final class Sender implements AutoCloseable {
         overloadAt = clock.millis();
     }
 
-    private void ship(Shipment shipment, Lane lane, URI direct) {
+    private void ship(Shipment shipment, Lane lane, int worker, boolean isBacklog) {
+        URI direct = nodes.choose(routes.addresses().get(worker));
+        long sentAt = clock.millis();
         long sentAtMs = monotonicMs();
         boolean isDetour = lane.detour.isTaken(sentAtMs);
         URI node = isDetour ? nodes.otherThan(direct) : direct;
@@ -231,8 +243,17 @@ public final class Sender implements AutoCloseable {
                         shipment.failedAttempts() + (lane.meetsRefusals(clock.millis()) ? PATIENCE_IN_OVERLOAD : 0))
                 .whenComplete((reply, failure) -> {
                     boolean isSuccess = failure == null && nodes.isSuccess(reply);
-                    lane.onRequestEnded(
-                            shipment.size(), isSuccess || (failure == null && isOverload(reply)), clock.millis());
+                    boolean isAnswered = isSuccess || (failure == null && isOverload(reply));
+                    if (isBacklog) {
+                        lane.onBacklogRequestEnded();
+                    } else {
+                        lane.onRequestEnded(shipment.size(), isAnswered, clock.millis());
+                    }
+                    if (isAnswered) {
+                        outage.onAnswer();
+                    } else {
+                        outage.onFailure(sentAt);
+                    }
                     if (isSuccess) {
                         onAdvice(
                                 lane,
@@ -259,6 +280,7 @@ public final class Sender implements AutoCloseable {
                 })
                 .thenAccept(again -> {
                     if (shipment.saved() > 0) {
+                        outage.onSaved();
                         lane.onSaved(shipment.saved(), clock.millis());
                     }
                     again.forEach(this::resend);
@@ -293,7 +315,9 @@ public final class Sender implements AutoCloseable {
     private List<Part> onFailure(Shipment shipment, URI node, String cause, boolean mayHaveArrived) {
         nodes.onFailure(node);
         nodeFailedAtMs = monotonicMs();
-        return shipment.onUnknownOutcome(node + ": " + cause, mayHaveArrived, clock.millis());
+        String failure = node + ": " + cause;
+        lastFailure = failure;
+        return shipment.onUnknownOutcome(failure, mayHaveArrived, clock.millis());
     }
 
     /** Rows in doubt are sent ever more seldom while they are refused. Once they are overdue, they wait for their deadlines to pass. */

@@ -44,6 +44,10 @@ final class Shipment {
         return parts.stream().mapToInt(Part::failedAttempts).max().orElse(0);
     }
 
+    boolean isBacklog() {
+        return parts.stream().allMatch(Part::isBacklog);
+    }
+
     List<Part> parts() {
         return parts;
     }
@@ -57,7 +61,8 @@ final class Shipment {
     }
 
     HttpRequest toRequest(HttpRequest.Builder request, Format format) {
-        if (failedAttempts() > 0) {
+        // Nodes serve what is marked so ahead of live reports.
+        if (failedAttempts() > 0 && !isBacklog()) {
             request.header(ObservationFormat.RESENT_HEADER, "1");
         }
         if (deadline.time() != ObservationFormat.NO_DEADLINE) {
@@ -151,7 +156,7 @@ final class Shipment {
     private List<Part> settle(Verdict[] verdicts, String[] details, long now, OptionalLong clusterTime) {
         // Before any caller has its receipt, or its next packet would get a calm cluster's deadline.
         int refused = Collections.frequency(Arrays.asList(verdicts), Verdict.OVERLOAD);
-        if (refused > 0) {
+        if (refused > 0 && !isBacklog()) {
             onOverload.accept(refused);
         }
         var again = new ArrayList<Part>();
@@ -159,6 +164,7 @@ final class Shipment {
         for (Part part : parts) {
             Packet packet = part.packet();
             var open = new IntArrayList();
+            boolean mayWait = part.isBacklog() && now - packet.sentAt < Verdict.LATE_AFTER_MS;
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
                 boolean inDoubt = part.failedAttempts() > 0 && packet.isInDoubt(row);
@@ -166,7 +172,8 @@ final class Shipment {
                 if (verdicts[line] == Verdict.EXPIRED && deadline.isFarOff(now)) {
                     packet.wasMistimed = true;
                     open.add(row);
-                } else if (mayYetBeSaved && !packet.isExpired(now)) {
+                } else if ((mayYetBeSaved && !packet.isExpired(now))
+                        || (mayWait && (verdicts[line] == Verdict.OVERLOAD || verdicts[line] == Verdict.EXPIRED))) {
                     open.add(row);
                 } else if (mayYetBeSaved
                         || (inDoubt && packet.mayHaveBeenSaved(row, verdicts[line], now, clusterTime))) {

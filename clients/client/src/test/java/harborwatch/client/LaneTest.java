@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LaneTest {
+    private static final Outage NO_OUTAGE = new Outage(InstantSource.system());
+
     private final Lane lane = new Lane();
 
     @Test
@@ -77,7 +80,7 @@ class LaneTest {
     @Test
     void anOldPartDoesNotShareAYoungOnesShortDeadline() {
         List<Part> parts = LongStream.of(2_900, 0, 3_000, 100)
-                .mapToObj(sentAt -> new Part(new Packet(new Observations(), sentAt), IntArrayList.of(0), 1, 0, false))
+                .mapToObj(sentAt -> new Part(new Packet(new Observations(), sentAt, NO_OUTAGE), IntArrayList.of(0), 1, 0, false))
                 .toList();
 
         parts.forEach(lane::add);
@@ -93,7 +96,7 @@ class LaneTest {
         long longestGap = 0;
         long lastSent = 0;
         for (long now = 0; now < 3_000; now += 5) {
-            lane.add(new Part(new Packet(new Observations(), 0), IntArrayList.of(0), 0, 0, false));
+            lane.add(new Part(new Packet(new Observations(), 0, NO_OUTAGE), IntArrayList.of(0), 0, 0, false));
             lastSent = lane.takeRequest(now, false).isEmpty() ? lastSent : now;
             longestGap = Math.max(longestGap, now - lastSent);
         }
@@ -151,6 +154,6 @@ class LaneTest {
 
     private static Part part(int failedAttempts) {
         return new Part(
-                new Packet(new Observations(), 0), IntArrayList.wrap(new int[10_000]), failedAttempts, 0, false);
+                new Packet(new Observations(), 0, NO_OUTAGE), IntArrayList.wrap(new int[10_000]), failedAttempts, 0, false);
     }
 }

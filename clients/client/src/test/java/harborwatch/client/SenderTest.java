@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -278,6 +279,34 @@ class SenderTest {
                     .hasSizeGreaterThan(2)
                     .allMatch(deadline -> deadline < sentAt + 3_000);
         }
+    }
+
+    @Test
+    void whatHasWaitedThroughAnOutageIsOfferedUntilItIsSavedAndDoesNotGoAheadOfLiveReports() {
+        var wereMarkedResent = new CopyOnWriteArrayList<Boolean>();
+        var isUp = new AtomicBoolean();
+        var failures = new Semaphore(0);
+        bothNodes(exchange -> {
+            if (!isUp.get()) {
+                now.set(START + 8_000);
+                reply(exchange, 503, "{}");
+                failures.release();
+                return;
+            }
+            wereMarkedResent.add(exchange.getRequestHeaders().containsKey(ObservationFormat.RESENT_HEADER));
+            switch (attempts.incrementAndGet()) {
+                case 1 -> reply(exchange, 200, refusing(0, 1, "expired"));
+                case 2 -> reply(exchange, 429, "{\"error\":\"full\"}");
+                default -> save(exchange);
+            }
+        });
+        var held = sender.send(packet(1));
+        failures.acquireUninterruptibly(2);
+
+        isUp.set(true);
+
+        assertThat(held.join().verdict(0)).isEqualTo(Verdict.SAVED);
+        assertThat(wereMarkedResent).hasSizeGreaterThan(2).containsOnly(false);
     }
 
     @Test
