@@ -224,7 +224,7 @@ final class Lane {
         while (!marks.isEmpty() && now - marks.element().time > longestWaitMs) {
             long overdue = marks.remove().added;
             while (added - fresh.size() < overdue) {
-                parts.add(take(fresh));
+                (fresh.element().mayWait() ? backlog : parts).add(take(fresh));
             }
         }
         return parts;

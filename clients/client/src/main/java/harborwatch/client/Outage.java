@@ -13,6 +13,9 @@ final class Outage {
     /** What is younger may yet be the first to be saved. */
     private static final long LIVE_MS = 1_000;
 
+    /** Shards come back one by one. What fails or is refused so soon after the first save is put down to the outage too. */
+    private static final long RECOVERY_MS = 3_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final InstantSource clock;
@@ -42,9 +45,9 @@ final class Outage {
         failingSince = NEVER;
     }
 
-    synchronized boolean hasHeldUp(long sentAt) {
+    synchronized boolean hasHeldUp(long sentAt, boolean hasSetback) {
         long now = clock.millis();
-        return sentAt < endedAt || (isOn(now) && now - sentAt > LIVE_MS);
+        return sentAt < endedAt + (hasSetback ? RECOVERY_MS : 0) || (isOn(now) && now - sentAt > LIVE_MS);
     }
 
     private boolean isOn(long now) {

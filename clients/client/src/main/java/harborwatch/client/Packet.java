@@ -38,7 +38,7 @@ final class Packet {
 
         /** Whether only its worker can say what becomes of a row. */
         boolean needsWorker(int row) {
-            return isBacklog() || (!isFresh() && (failedAttempts == 0 || packet.isInDoubt(row)));
+            return mayWait() || (!isFresh() && (failedAttempts == 0 || packet.isInDoubt(row)));
         }
 
         /** Whether it is sent only to learn what became of it. */
@@ -48,7 +48,12 @@ final class Packet {
 
         /** See {@link Outage}. */
         boolean isBacklog() {
-            return !isDistress && packet.outage.hasHeldUp(packet.sentAt);
+            return !isDistress && packet.outage.hasHeldUp(packet.sentAt, !isFresh());
+        }
+
+        /** Whether a refusal would only make a backlog of it. */
+        boolean mayWait() {
+            return !isDistress && packet.outage.hasHeldUp(packet.sentAt, true);
         }
 
         Part withRows(IntList others, boolean areDistress) {

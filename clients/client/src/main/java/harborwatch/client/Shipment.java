@@ -164,7 +164,7 @@ final class Shipment {
         for (Part part : parts) {
             Packet packet = part.packet();
             var open = new IntArrayList();
-            boolean mayWait = part.isBacklog() && now - packet.sentAt < Verdict.LATE_AFTER_MS;
+            boolean mayWait = part.mayWait() && now - packet.sentAt < Verdict.LATE_AFTER_MS;
             for (int i = 0; i < part.rows().size(); i++, line++) {
                 int row = part.rows().getInt(i);
                 boolean inDoubt = part.failedAttempts() > 0 && packet.isInDoubt(row);

@@ -6,6 +6,7 @@ import harborwatch.stream.commit.Commit;
 import harborwatch.stream.commit.Summary;
 import harborwatch.stream.commit.Turns;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -54,6 +55,16 @@ final class Recording {
         unrecorded = new Backlog(Summary.Kind.TRAILS, open);
         sequence = open.sequence();
         logTime = open.logTime();
+    }
+
+    /** For the commits that a checkpoint has held. Recording them can take seconds, for which the replica need not wait. */
+    void resume(List<Commit> commits) {
+        if (!commits.isEmpty()) {
+            sequence = commits.getLast().position().sequence();
+            logTime = commits.getLast().logTime();
+            steps.add(() -> open.apply(commits));
+            runStepsSoon();
+        }
     }
 
     void lead(Consumer<Summary> summaries) {

@@ -411,11 +411,11 @@ public final class ShardHistory implements CommitListener {
             byte[] ofReplica = new byte[in.getInt()];
             in.getBytes(ofReplica, ofReplica.length);
             OpenMinutes restored = OpenMinutes.read(shard, in);
-            if (version == VERSION) {
-                Backlog.applyCaptured(new ByteReader(in.take(in.getInt())), restored);
-            }
+            List<Commit> unrecorded =
+                    version == VERSION ? Backlog.readCaptured(new ByteReader(in.take(in.getInt()))) : List.of();
+            long logTime = unrecorded.isEmpty() ? restored.logTime() : unrecorded.getLast().logTime();
             Holdings held = Holdings.read(in);
-            timeline = Timeline.read(in, restored.logTime());
+            timeline = Timeline.read(in, logTime);
             newestLogTime = timeline.logTime();
             beganAt = timeline.logTime() == 0 ? Long.MAX_VALUE : timeline.lowestSince(0);
             Origin noted = Origin.read(in);
@@ -426,9 +426,10 @@ public final class ShardHistory implements CommitListener {
             // After the minutes, since this can mark the store as damaged, which ends all reading.
             observations.restore(held, timeline);
             writer = null;
-            lastMinute = Minute.of(restored.logTime());
+            lastMinute = Minute.of(logTime);
             lastMinuteLeft = timeline.lastMinuteLeft();
             recording = new Recording(restored, lock, background);
+            recording.resume(unrecorded);
             replica.restore(ofReplica);
         }
     }

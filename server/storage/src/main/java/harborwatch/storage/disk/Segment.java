@@ -168,12 +168,9 @@ final class Segment {
         return end > bytes.length;
     }
 
+    /** A segment's unused megabytes are read at each start, before any loop has been compiled. */
     private static boolean isBlank(byte[] bytes, int from, int to) {
-        int at = from;
-        while (at < to && bytes[at] == 0) {
-            at++;
-        }
-        return at == to;
+        return from == to || (bytes[from] == 0 && Arrays.equals(bytes, from, to - 1, bytes, from + 1, to));
     }
 
     synchronized @Nullable Slot slot(long index) {

@@ -148,13 +148,18 @@ public final class Backlog {
 
     /** Reads all that {@link #captureUnapplied} wrote, and applies it to the table of that moment. */
     public static void applyCaptured(ByteReader in, Table table) {
+        List<Commit> commits = readCaptured(in);
+        if (!commits.isEmpty()) {
+            table.apply(commits);
+        }
+    }
+
+    public static List<Commit> readCaptured(ByteReader in) {
         var commits = new ArrayList<Commit>();
         while (in.remaining() > 0) {
             commits.add(Commit.read(in));
         }
-        if (!commits.isEmpty()) {
-            table.apply(commits);
-        }
+        return commits;
     }
 
     boolean isEmpty() {
