@@ -48,6 +48,7 @@ public enum FaultCase {
     SITE_LOST_AMID_CHANGE((stage, _) -> Quorums.loseSiteAmidChange(stage)),
     VOUCH_AFTER_POWER_CUT((stage, _) -> Quorums.vouchAfterPowerCut(stage)),
     MINUTE_WITHOUT_MAJORITY(Quorums::loseMajorityForAMinute),
+    SHARD_LOST_UNSEEN((stage, _) -> Quorums.loseShardUnseen(stage)),
     AMID_MOVES((stage, _) -> Faults.killAmidMoves(stage)),
     AMID_CHECKPOINTS((stage, _) -> Faults.killAmidCheckpoints(stage)),
     AMID_STORM((stage, _) -> Faults.killAmidFlush(stage)),
@@ -86,6 +87,7 @@ public enum FaultCase {
         return switch (this) {
             case TWO_OF_FIVE -> Layout.of(5);
             case CONTROLLER_LOST -> Quorums.SEVEN;
+            case SHARD_LOST_UNSEEN -> Quorums.SEVEN_WITH_THREE_COPIES;
             case SITE_LOST_AMID_CHANGE -> Quorums.THREE_SITES;
             default -> Layout.of(3);
         };

@@ -12,6 +12,7 @@ import harborwatch.client.HarborClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,14 @@ final class Quorums {
     /** With one shard for each, three of the controller's nodes can be lost while every shard keeps its majority. */
     static final Layout SEVEN = new Layout(7, 1, Map.of("shards_per_node", "1"));
 
+    static final Layout SEVEN_WITH_THREE_COPIES = new Layout(7, 1, Map.of("shards_per_node", "1", "copies", "3"));
     static final Layout THREE_SITES = new Layout(6, 3, Map.of("shards_per_node", "1", "copies", "3"));
 
     private static final Pattern SHARD_CHANGES_VOTERS = Pattern.compile("changing voters group=\\d");
     private static final long LED_WITHIN_MS = 10_000;
     private static final long CHANGE_DUE_MS = 60_000;
     private static final long SETTLED_MS = 40_000;
+    private static final long UNSEEN_MS = 5_000;
     private static final long MINUTE_MS = 60_000;
 
     private Quorums() {}
@@ -130,6 +133,36 @@ final class Quorums {
                 report.findings().add(Breach.IDS_LOST, ids::toString);
             }
         }));
+    }
+
+    /**
+     * The first node is frozen, and so misses a shard's last commits, whose copies then all die. Its stream must hold back the tracks that
+     * left that shard, while their new shards change workers. Every stream must still name the epoch that committed each update.
+     */
+    static void loseShardUnseen(Stage stage) throws IOException, InterruptedException {
+        List<Integer> lost = stage.rig.cluster(1).path("shards").valueStream()
+                .filter(shard -> !nodesIn(shard.path("replicas")).contains(1))
+                .max(Comparator.comparingLong(shard -> shard.path("tracks").asLong(0)))
+                .map(shard -> List.copyOf(nodesIn(shard.path("replicas"))))
+                .orElseThrow(() -> new Stage.Stuck("the first node has a copy of every shard"));
+        stage.outage(() -> {
+            stage.hurt(1, "is frozen");
+            stage.rig.setPaused(1, true);
+            Thread.sleep(UNSEEN_MS);
+            stage.kill(lost);
+            stage.rig.setPaused(1, false);
+            stage.hold();
+            for (int node : stage.rig.nodesBut(1)) {
+                if (!lost.contains(node)) {
+                    stage.hurt(node, "is frozen, so that its workers move");
+                    stage.rig.setPaused(node, true);
+                    Thread.sleep(UNSEEN_MS / 2);
+                    stage.rig.setPaused(node, false);
+                }
+            }
+            stage.restart(lost);
+            stage.awaitServing(stage.rig.nodes());
+        });
     }
 
     private static void vouchFor(Stage stage, int node) throws IOException, InterruptedException {
