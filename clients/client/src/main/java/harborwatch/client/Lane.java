@@ -141,7 +141,8 @@ final class Lane {
         var parts = new ArrayList<Part>();
         if (backlogRequests < MAX_BACKLOG_REQUESTS && !meetsRefusals(now) && !isBehind(now)) {
             int room = Math.min(BACKLOG_REQUEST_ROWS, mostRows(now));
-            while (!backlog.isEmpty() && (parts.isEmpty() || backlog.element().rows().size() <= room)) {
+            while (!backlog.isEmpty()
+                    && (parts.isEmpty() || backlog.element().rows().size() <= room)) {
                 room -= backlog.element().rows().size();
                 parts.add(backlog.remove());
             }

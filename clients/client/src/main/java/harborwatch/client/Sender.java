@@ -215,7 +215,8 @@ public final class Sender implements AutoCloseable {
                 ship(shipmentOf(backlog, overloadedAt, lane), lane, worker, true);
             }
             for (Part part : lane.takeExpired(clock.millis())) {
-                var _ = shipmentOf(List.of(part), overloadedAt, lane).onUnknownOutcome(lastFailure, false, clock.millis());
+                var _ = shipmentOf(List.of(part), overloadedAt, lane)
+                        .onUnknownOutcome(lastFailure, false, clock.millis());
             }
         });
     }

@@ -80,7 +80,8 @@ class LaneTest {
     @Test
     void anOldPartDoesNotShareAYoungOnesShortDeadline() {
         List<Part> parts = LongStream.of(2_900, 0, 3_000, 100)
-                .mapToObj(sentAt -> new Part(new Packet(new Observations(), sentAt, NO_OUTAGE), IntArrayList.of(0), 1, 0, false))
+                .mapToObj(sentAt ->
+                        new Part(new Packet(new Observations(), sentAt, NO_OUTAGE), IntArrayList.of(0), 1, 0, false))
                 .toList();
 
         parts.forEach(lane::add);
@@ -154,6 +155,10 @@ class LaneTest {
 
     private static Part part(int failedAttempts) {
         return new Part(
-                new Packet(new Observations(), 0, NO_OUTAGE), IntArrayList.wrap(new int[10_000]), failedAttempts, 0, false);
+                new Packet(new Observations(), 0, NO_OUTAGE),
+                IntArrayList.wrap(new int[10_000]),
+                failedAttempts,
+                0,
+                false);
     }
 }

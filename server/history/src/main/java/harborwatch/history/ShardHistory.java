@@ -413,7 +413,9 @@ public final class ShardHistory implements CommitListener {
             OpenMinutes restored = OpenMinutes.read(shard, in);
             List<Commit> unrecorded =
                     version == VERSION ? Backlog.readCaptured(new ByteReader(in.take(in.getInt()))) : List.of();
-            long logTime = unrecorded.isEmpty() ? restored.logTime() : unrecorded.getLast().logTime();
+            long logTime = unrecorded.isEmpty()
+                    ? restored.logTime()
+                    : unrecorded.getLast().logTime();
             Holdings held = Holdings.read(in);
             timeline = Timeline.read(in, logTime);
             newestLogTime = timeline.logTime();

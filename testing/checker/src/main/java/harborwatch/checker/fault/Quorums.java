@@ -140,7 +140,10 @@ final class Quorums {
      * left that shard, while their new shards change workers. Every stream must still name the epoch that committed each update.
      */
     static void loseShardUnseen(Stage stage) throws IOException, InterruptedException {
-        List<Integer> lost = stage.rig.cluster(1).path("shards").valueStream()
+        List<Integer> lost = stage.rig
+                .cluster(1)
+                .path("shards")
+                .valueStream()
                 .filter(shard -> !nodesIn(shard.path("replicas")).contains(1))
                 .max(Comparator.comparingLong(shard -> shard.path("tracks").asLong(0)))
                 .map(shard -> List.copyOf(nodesIn(shard.path("replicas"))))
