@@ -25,6 +25,7 @@ import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.CommitListener;
+import harborwatch.stream.shard.Evidence;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
 import harborwatch.stream.shard.ShardSnapshot;
@@ -97,9 +98,19 @@ final class NodeProcess implements Directory, LocalShards {
         var lease = new MajorityLease(peers, copy, new Witness(OptionalLong.empty(), _ -> {}), level, this::nowMs);
         contact = new Contact(
                 gossip, copy, lease, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
-        context = new ShardContext(cluster.scheduler::nanoTime, gossip.clock(), this::send, this, Tracker::new)
-                .judgedBy(() -> cluster.rules)
-                .keptBy(() -> cluster.keeper);
+        context = new ShardContext(
+                cluster.scheduler::nanoTime,
+                gossip.clock(),
+                this::send,
+                this,
+                Tracker::new,
+                Evidence.NONE,
+                () -> 0,
+                () -> 0,
+                Runnable::run,
+                () -> cluster.keeper,
+                () -> cluster.rules,
+                _ -> true);
         Executor queue = task -> after(0, task);
         picture = new Picture(
                 new PictureContext(

@@ -24,6 +24,7 @@ import harborwatch.stream.shard.CommitListener;
 import harborwatch.stream.shard.Evidence;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
+import harborwatch.stream.shard.TableKeeper;
 import harborwatch.stream.worker.ShardReplica;
 import harborwatch.tracking.pipeline.Tracker;
 import java.io.IOException;
@@ -124,12 +125,11 @@ public final class NodeMachines implements Hosting.Machines {
                 parts.evidence(),
                 parts.picture()::publishingLagMs,
                 parts.picture()::deliveryLagMs,
-                background);
-        return new ShardReplica(
-                new ShardConfig(shard, founding, parts.tickMs()),
-                log,
-                context.judgedBy(parts.rules()).droppingAlertsIf(parts.mayDropAlert()),
-                listener);
+                background,
+                () -> TableKeeper.NONE,
+                parts.rules(),
+                parts.mayDropAlert());
+        return new ShardReplica(new ShardConfig(shard, founding, parts.tickMs()), log, context, listener);
     }
 
     private record Listeners(List<CommitListener> inOrder) implements CommitListener {

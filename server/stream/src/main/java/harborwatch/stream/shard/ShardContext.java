@@ -41,61 +41,6 @@ public record ShardContext(
         Supplier<Edition> rules,
         Predicate<Alert> mayDropAlert) {
 
-    /** For shards whose tables stay as they are. */
-    public ShardContext(
-            LongSupplier nanoTime,
-            ClusterTime time,
-            Network network,
-            Directory directory,
-            BiFunction<Territory, LongSupplier, Tracking> trackers,
-            Evidence evidence,
-            LongSupplier publishingLagMs,
-            LongSupplier deliveryLagMs,
-            Executor background) {
-        this(
-                nanoTime,
-                time,
-                network,
-                directory,
-                trackers,
-                evidence,
-                publishingLagMs,
-                deliveryLagMs,
-                background,
-                () -> TableKeeper.NONE,
-                () -> Edition.BLANK,
-                _ -> true);
-    }
-
-    public ShardContext keptBy(Supplier<TableKeeper> others) {
-        return with(others, rules, mayDropAlert);
-    }
-
-    public ShardContext judgedBy(Supplier<Edition> others) {
-        return with(keepers, others, mayDropAlert);
-    }
-
-    public ShardContext droppingAlertsIf(Predicate<Alert> mayDrop) {
-        return with(keepers, rules, mayDrop);
-    }
-
-    private ShardContext with(
-            Supplier<TableKeeper> otherKeepers, Supplier<Edition> otherRules, Predicate<Alert> mayDrop) {
-        return new ShardContext(
-                nanoTime,
-                time,
-                network,
-                directory,
-                trackers,
-                evidence,
-                publishingLagMs,
-                deliveryLagMs,
-                background,
-                otherKeepers,
-                otherRules,
-                mayDrop);
-    }
-
     /** For a trial run. */
     public ShardContext(
             LongSupplier nanoTime,
@@ -103,7 +48,19 @@ public record ShardContext(
             Network network,
             Directory directory,
             BiFunction<Territory, LongSupplier, Tracking> trackers) {
-        this(nanoTime, time, network, directory, trackers, Evidence.NONE, () -> 0, () -> 0, Runnable::run);
+        this(
+                nanoTime,
+                time,
+                network,
+                directory,
+                trackers,
+                Evidence.NONE,
+                () -> 0,
+                () -> 0,
+                Runnable::run,
+                () -> TableKeeper.NONE,
+                () -> Edition.BLANK,
+                _ -> true);
     }
 
     public long monotonicMs() {
