@@ -38,9 +38,13 @@ final class DiskWriter implements Closeable {
         if (next.getAndSet(write) != null) {
             throw new IllegalStateException("two writes are under way");
         }
-        if (!thread.equals(Thread.currentThread())) {
+        if (!isCurrentThread()) {
             LockSupport.unpark(thread);
         }
+    }
+
+    boolean isCurrentThread() {
+        return thread.equals(Thread.currentThread());
     }
 
     private void run() {
@@ -48,7 +52,7 @@ final class DiskWriter implements Closeable {
             while (!log.isStopped()) {
                 Write write = next.getAndSet(null);
                 if (write == null) {
-                    LockSupport.park();
+                    driver.parkMinding(log);
                     continue;
                 }
                 if (write.state() != null) {

@@ -99,6 +99,22 @@ public final class Driver implements AutoCloseable {
         }
     }
 
+    /**
+     * Parks a log's writer, which minds the deadline that its own step has left. That has as a rule been called off by then, and the
+     * clock would have had to wake twice.
+     */
+    void parkMinding(RunningLog log) {
+        long dueMs = log.dueMs();
+        if (dueMs >= wakeAtMs) {
+            LockSupport.park();
+        } else if (dueMs > nowMs()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(dueMs) - System.nanoTime());
+        } else {
+            onDeadline(dueMs);
+            LockSupport.park();
+        }
+    }
+
     private void keepTime() {
         while (running) {
             wakeAtMs = Raft.NEVER;

@@ -121,7 +121,7 @@ public final class RunningLog implements Closeable {
                 afterwards = List.of();
             }
             // Each write sets a deadline, and is as a rule over long before it. If not, the clock's next round will do.
-            if (!writing) {
+            if (!writing && !writer.isCurrentThread()) {
                 driver.onDeadline(dueMs);
             }
             due.forEach(Runnable::run);
