@@ -88,9 +88,8 @@ These too have no test yet.
 - `new SimulatedCluster(12, 3, 3, 800)`, going by summaries, refuses a report for overload where none may be refused. It did so at 0bbe72dc too.
 - `NarrowLinkTest.soDoLinksThatNarrowToAQuarter` passes on three seeds, but fails with summaries switched off. Two tests of the harbor's names and of closed water also cross their bounds with almost any change to the tracker.
 - The checker's `STREAMS_DIFFER` fired in three runs on narrow links, with elections. It compares `epoch`, which may rightly differ for a held update. That is not proved to be the cause.
-- Real links at 40% of the need saved 30% where 34 is asked. At 55% there were elections and many stalled connections.
+- Real links at 40% of the need saved 30% where 34 is asked, and at 45%, 27 where 38 is. At 55% there were elections and many stalled connections.
 - With the Java client, one pair of takeovers refused 11.8% of the next five seconds against 0.7% before the one deadline. A fix followed, and was not compared with the old build.
-- When all nodes are short of CPU alike, one is still called slow and hands its workers over, which once cost 4 s. In another such run all six workers ended on one node, and had not spread after 45 s.
 - A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.
 - A false vouch for old disks can revive moving tracks that had ended.
 - The container's image has never been built.

@@ -44,17 +44,13 @@ final class Demand {
 
         /** What turns the rows a millisecond that it has sent over some seconds into the rows a second that it sends now. */
         double scale(double elapsedMs) {
-            double change = change(elapsedMs);
-            return 1_000 * change / Math.clamp(change, 1 / QUICK_NOISE, QUICK_NOISE);
-        }
-
-        double change(double elapsedMs) {
             double quickRate = quickRate(quickRows, elapsedMs);
             double rate = sources.values().stream()
                     .flatMap(source -> source.byArea.values().stream())
                     .mapToDouble(count -> count.rows / (count.overMs + elapsedMs))
                     .sum();
-            return rate > 0 ? quickRate / rate : 0;
+            double change = rate > 0 ? quickRate / rate : 0;
+            return 1_000 * change / Math.clamp(change, 1 / QUICK_NOISE, QUICK_NOISE);
         }
     }
 
@@ -145,18 +141,6 @@ final class Demand {
                     && familiar.areaOf(rows, row, leaves[row], thinning) == area);
             if (count(sender, source, area, offered, nowMs)) {
                 batch.fresh.set(first, row);
-            }
-        }
-    }
-
-    /** For a load that has plainly fallen. A worker with little to spare would else thin the usual load until its memory had faded. */
-    void forgetFloods(long nowMs) {
-        for (Sender sender : senders.values()) {
-            double change = sender.change((double) Math.max(1, nowMs - fadedAtMs));
-            if (change > 0 && change < 1 / QUICK_NOISE) {
-                sender.sources
-                        .values()
-                        .forEach(source -> source.byArea.values().forEach(count -> count.rows *= change));
             }
         }
     }

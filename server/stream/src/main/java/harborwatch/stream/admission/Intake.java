@@ -180,10 +180,6 @@ public final class Intake {
 
     private void replan(Ahead ahead, long nowMs) {
         queues.forgetSilentSenders(nowMs);
-        long unaskedMs = nowMs - questionedAtMs;
-        if (unaskedMs >= SHED_FOR_MS && unaskedMs < 3 * SHED_FOR_MS) {
-            planner.forgetFloods(nowMs);
-        }
         boolean areTurnsUnfair = backloggedMs > 0
                 && queues.bySender.size() > 1
                 && (pace.mostlyStartsTracks() || !plan().spared().isEmpty());

@@ -47,7 +47,7 @@ final class Pace {
     private long lastOnReports;
     private double lastMs;
     private double slowMs;
-    /** Since it first caught up with its tracks. */
+    /** Since it had taken over, and first caught up with its tracks. */
     private long knownForMs;
 
     private long takingOverMs;
@@ -77,7 +77,8 @@ final class Pace {
                 ? Math.min(Math.max(lastMs, step.tookMs), 2.0 * LONGEST_GAP_MS)
                 : 0;
         lastMs = step.tookMs;
-        knownForMs += knownForMs > 0 || (owedMs() < LITTLE_OWED_MS && births < BIRTHS_IN_KNOWN_WATER * rows)
+        knownForMs += knownForMs > 0
+                        || (!isTakingOver() && owedMs() < LITTLE_OWED_MS && births < BIRTHS_IN_KNOWN_WATER * rows)
                 ? Math.max(1, gapMs)
                 : 0;
     }
@@ -115,7 +116,7 @@ final class Pace {
 
     /** By how much work the best capacity may be too gloomy. Finding a coast, or taking one over, is no measure of following it. */
     long doubtMs() {
-        return Math.max(WARM_DOUBT_MS, FIRST_DOUBT_MS * (WARM_AFTER_MS - knownForMs) / WARM_AFTER_MS);
+        return FIRST_DOUBT_MS - (FIRST_DOUBT_MS - WARM_DOUBT_MS) * Math.min(knownForMs, WARM_AFTER_MS) / WARM_AFTER_MS;
     }
 
     boolean mostlyStartsTracks() {
@@ -152,6 +153,6 @@ final class Pace {
 
     /** The longer of the last two steps, if both were slow, and else 0. One slow step was a pause. */
     double slowStepMs() {
-        return slowMs;
+        return isTakingOver() ? 0 : slowMs;
     }
 }

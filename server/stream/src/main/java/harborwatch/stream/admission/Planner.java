@@ -60,11 +60,6 @@ final class Planner {
         demand.add(batch, plan.forSender(batch.submit.sender()), familiar, nowMs);
     }
 
-    /** See {@link Demand#forgetFloods}. */
-    void forgetFloods(long nowMs) {
-        demand.forgetFloods(nowMs);
-    }
-
     boolean isDue(long nowMs) {
         return nowMs - plannedAtMs >= EVERY_MS;
     }

@@ -12,7 +12,6 @@ class ShortfallsUnderLoadTest {
 
     /** Reading its tracks makes the successor's first steps long. It then has twice the time that the storm needs. */
     @Test
-    @KnownBug("e9-full-load-refused-in-part")
     void aSuccessorWhoseFirstStepsAreLongTakesAFlush() {
         rig.slowness = 0.1;
         Feed live = settled(20_000);
