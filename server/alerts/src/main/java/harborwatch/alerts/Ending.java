@@ -139,7 +139,9 @@ record Ending(
 
     /** False if a signal that it covers may be a new one, from a clock that is slow or has been put back. */
     boolean isSurelyAfter(Signal call, long nowMs) {
-        if (call.madeMs() > (sensor.isEmpty() ? heardMs : madeMs)) {
+        // One sensor's words are in the order of its own clock, unless that is fast and may have been put back.
+        boolean isByOneGoodClock = call.sensor().equals(sensor) && saidMs <= madeMs + FAST_MS && call.saidMs() < saidMs;
+        if (!isByOneGoodClock && call.madeMs() > (sensor.isEmpty() ? heardMs : madeMs)) {
             return shown != null && shown.witnesses.mayHaveBrought(call);
         }
         if (call.sensor().equals(sensor) || nowMs < call.saidMs() + PROMPT_MS) {

@@ -200,6 +200,19 @@ final class DistressSignalsTest {
     }
 
     @Test
+    void aSensorsLastCallIsOverIfItsCancellationOvertakesItThoughItsClockIsALittleAhead() {
+        say(CALL, "ais", 200);
+        coast.pass(1_000);
+        long lastCallMs = coast.nowMs + 100;
+        say(CANCELLATION, "ais", 200);
+        coast.pass(1_000);
+
+        say(CALL, "ais", lastCallMs - coast.nowMs);
+
+        assertThat(coast.only().isActive()).isFalse();
+    }
+
+    @Test
     void aClockThatWasFastHidesNoCallOnceItIsCorrected() {
         say(CALL, "dsc", 60 * MINUTE_MS);
         say(CANCELLATION, "dsc", 60 * MINUTE_MS);
