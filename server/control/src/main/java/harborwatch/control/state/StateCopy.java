@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -39,7 +38,7 @@ public final class StateCopy {
     private final LongConsumer beforeVersion;
     private final Updates updates;
     private final List<BiConsumer<ClusterState, ClusterState>> listeners = new CopyOnWriteArrayList<>();
-    private final AtomicBoolean pulling = new AtomicBoolean();
+    private final Sources sources = new Sources();
     private volatile CompletableFuture<Void> longPull = CompletableFuture.allOf();
     private volatile ClusterState state;
     private volatile boolean isConfirmed;
@@ -100,8 +99,8 @@ public final class StateCopy {
 
     /** Fetches from a node that is said to be at {@code version}, if that is news. */
     public void onPeerAt(int node, long version) {
-        if (version > state.version() && version != rivalVersion && pulling.compareAndSet(false, true)) {
-            var _ = new Pull(node, version, false).run().whenComplete((_, _) -> pulling.set(false));
+        if (version > state.version() && version != rivalVersion && sources.takeOffer(node)) {
+            var _ = new Pull(node, version, false).run().whenComplete((_, _) -> sources.release(node));
         }
     }
 

@@ -77,7 +77,7 @@ class TokenSimulationTest {
 
     /** In each, a node was kept in touch by heartbeats that had been held up, or waited for a fetch that was lost. */
     @ParameterizedTest
-    @ValueSource(longs = {1339, 1586, 1657, 1715, 3565})
+    @ValueSource(longs = {1339, 1586, 1657, 1715, 3565, 7701495})
     void aRevocationOutwaitsOldHeartbeats(long seed) {
         assertThat(TokenSimulation.run(seed).confirmed()).isPositive();
     }
