@@ -86,22 +86,24 @@ export class Feed {
   }
 
   private async keepFollowing(): Promise<void> {
-    const failedAt = (node: string) => this.failedAtMs.get(node) ?? -1;
+    const failedAt = ({ key }: { key: string }) => this.failedAtMs.get(key) ?? -1;
     while (!this.closed.signal.aborted) {
-      const node = this.nodes.reduce((best, each) => (failedAt(each) < failedAt(best) ? each : best));
+      // A balanced address is listed several times, and each is a turn of its own.
+      const turns = this.nodes.map((node, at, all) => ({ node, key: `${node} ${at - all.indexOf(node)}` }));
+      const { node, key } = turns.reduce((best, each) => (failedAt(each) < failedAt(best) ? each : best));
       try {
-        await this.follow(node);
+        await this.follow(node, key);
       } catch (error) {
         if (error instanceof Refusal && error.status === 410) this.cursor = undefined;
         else this.problem = explain(error);
-        this.failedAtMs.set(node, performance.now());
+        this.failedAtMs.set(key, performance.now());
         await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
       }
     }
   }
 
   /** Returns when it is time for a new list, or for another node. */
-  private async follow(node: string): Promise<void> {
+  private async follow(node: string, key: string): Promise<void> {
     const attempt = new AbortController();
     const signal = AbortSignal.any([this.closed.signal, attempt.signal]);
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -129,7 +131,7 @@ export class Feed {
         const isWhole = this.reach(item);
         if (isWhole && this.listWasIncomplete) return (this.cursor = undefined);
         if (!isWhole && performance.now() - Math.max(beganAtMs, this.wholeAtMs) > INCOMPLETE_MS) {
-          return void this.failedAtMs.set(node, performance.now());
+          return void this.failedAtMs.set(key, performance.now());
         }
       }
       throw new Error('The node stopped answering.');

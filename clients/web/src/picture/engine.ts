@@ -6,7 +6,7 @@ import { fetchExcerpt, fetchRecording, type Period, type Summary } from '../play
 import { fetchObservations, type Saved } from '../playback/observations';
 import { NO_RECORDING } from '../playback/recording';
 import { fetchSighting, type Sighting } from '../playback/sighting';
-import { explain, isAnswer, isBadToken, request, requestAny, requestView } from '../server/request';
+import { explain, isAnswer, isBadToken, request, requestAny, requestView, turnsOf } from '../server/request';
 import type { History } from '../server/shapes';
 import { areaFor, bboxParameter, isCoarse } from './coverage';
 import type { Frame, Overloaded } from './frames';
@@ -229,7 +229,7 @@ export class Engine {
   }
 
   private read(path: string, ...stops: AbortSignal[]): Promise<Response> {
-    return requestAny([this.link.node, ...this.link.nodes], (node) =>
+    return requestAny(turnsOf(this.link.node, this.link.nodes), (node) =>
       request(node + path, this.token, AbortSignal.any([...stops, AbortSignal.timeout(HISTORY_TIMEOUT_MS)])),
     );
   }

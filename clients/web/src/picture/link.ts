@@ -94,6 +94,8 @@ export class Link {
       if (closed.aborted) return;
       const others = this.nodes.filter((node) => node !== this.node);
       candidates = this.someOf(failures % 2 === 0 && others.length > 0 ? others : [this.node, ...others]);
+      // A balanced address may be the only one in reach. It is left out now and then, since it may be a sick node's other name.
+      if (!this.nodes.includes(this.node) && failures % 4 !== 2) candidates = [this.node, ...this.someOf(others)];
       homes = failures === 0 && this.fresher.length === 0 ? this.homesAmong(others) : [];
       if (this.fresher.length > 0) candidates = this.fresher.splice(0);
     }

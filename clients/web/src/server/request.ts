@@ -28,10 +28,19 @@ export function requestView(url: string, token: string, signal: AbortSignal): Pr
   return send(url, token, { signal, credentials: new URL(url).origin === location.origin ? 'omit' : 'include' });
 }
 
+/**
+ * The order in which to ask. An address that is no node's may lead to another node each time, while their own are out of reach.
+ * So it has every other turn.
+ */
+export function turnsOf(first: string, nodes: readonly string[]): string[] {
+  const isNode = nodes.includes(first);
+  return [first, ...nodes.filter((node) => node !== first).flatMap((node) => (isNode ? [node] : [first, node]))];
+}
+
 /** Asks each node in turn until one answers. Only for what may be done twice. */
 export async function requestAny(nodes: string[], ask: (node: string) => Promise<Response>): Promise<Response> {
   const failures: unknown[] = [];
-  for (const node of new Set(nodes)) {
+  for (const node of nodes) {
     try {
       return await ask(node);
     } catch (error) {

@@ -1,6 +1,6 @@
 /** Requests that an officer makes once, and what the page says of them. */
 import { signal, type Signal } from '@preact/signals';
-import { request, requestAny } from '../server/request';
+import { request, requestAny, turnsOf } from '../server/request';
 import { cluster } from './remote';
 import { token } from './session';
 import { status } from './store';
@@ -13,9 +13,7 @@ export async function ask<T>(path: string, posted?: object): Promise<T> {
 }
 
 /** The one that gives the picture comes first. */
-export const nodesInOrder = () => [
-  ...new Set([status.peek().node, ...(cluster.peek().reply?.nodes.map(({ url }) => url) ?? [])]),
-];
+export const nodesInOrder = () => turnsOf(status.peek().node, cluster.peek().reply?.nodes.map(({ url }) => url) ?? []);
 
 /** For what may be done twice. It goes on to the other nodes if one fails. */
 export async function askAny<T>(path: string, posted?: object, timeoutMs = TIMEOUT_MS): Promise<T> {

@@ -32,7 +32,7 @@ const secret = () => base64Url(crypto.getRandomValues(new Uint8Array(32)));
 
 /** The page's own node may have died since the page was loaded. */
 async function findOffer(): Promise<{ origin: string; url?: string }> {
-  const living = await requestAny([location.origin, ...nodesInOrder()], (node) =>
+  const living = await requestAny([...new Set([location.origin, ...nodesInOrder()])], (node) =>
     request(`${node}/v1/sign-in`, '', AbortSignal.timeout(PROBE_MS)),
   );
   return { ...((await living.json()) as { url?: string }), origin: new URL(living.url).origin };

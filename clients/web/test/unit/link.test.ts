@@ -2,7 +2,7 @@ import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { Bbox } from '../../src/geo/mercator';
 import { homesOf } from '../../src/picture/homes';
 import { Link, type OpenView } from '../../src/picture/link';
-import { explain, isBadToken, Refusal } from '../../src/server/request';
+import { explain, isBadToken, Refusal, turnsOf } from '../../src/server/request';
 import { framed, message } from './wire';
 
 type Health = 'well' | 'dead' | 'frozen' | 'waiting' | 'refusing' | 'slow' | 'full';
@@ -154,6 +154,22 @@ test('behind a balanced address, no home is asked', async () => {
   const { streams } = watching({ ...all('well'), proxy: 'well' }, PORT, 'proxy');
   await vi.advanceTimersByTimeAsync(3000);
   expect([...streams]).toEqual(['proxy?here']);
+});
+
+test('behind a balanced address, a view that ends is back at once though the nodes are out of reach', async () => {
+  const health: Record<string, Health> = { ...all('frozen'), proxy: 'well' };
+  const { longestGapMs } = watching(health, PORT, 'proxy');
+  await vi.advanceTimersByTimeAsync(3000);
+  health.proxy = 'dead';
+  vi.advanceTimersByTime(250);
+  health.proxy = 'well';
+  await vi.advanceTimersByTimeAsync(3000);
+  expect(longestGapMs()).toBeLessThanOrEqual(500);
+});
+
+test('a request asks each node once, and a balanced address at every other turn', () => {
+  expect(turnsOf('b', ['a', 'b', 'c'])).toEqual(['b', 'a', 'c']);
+  expect(turnsOf('proxy', ['a', 'b'])).toEqual(['proxy', 'proxy', 'a', 'proxy', 'b']);
 });
 
 test('homes that are out of reach hold up only the first view', async () => {
