@@ -92,4 +92,3 @@ These too have no test yet.
 - With the Java client, one pair of takeovers refused 11.8% of the next five seconds against 0.7% before the one deadline. A fix followed, and was not compared with the old build.
 - A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.
 - The container's image has never been built.
-- An audit of a flood on two cores was cut short with nine alerts of silent sensors unexplained. They came after the senders had stopped.

@@ -119,6 +119,17 @@ final class ContactTest {
     }
 
     @Test
+    @KnownBug("held-heartbeats-outlast-a-revocation")
+    void aNodeThatOnlyHearsStopsBeforeARevocationIsConfirmed() {
+        start(3);
+        reaches = (from, to) -> from != 3 || to == 3;
+        CompletableFuture<Confirmation> revoked = revokeOn(1);
+        pass(Contact.LONGEST_UNAWARE_MS + Gossip.BEAT_EVERY_MS);
+
+        assertThat(revoked.getNow(null).equals(new Confirmation(List.of(3), true)) || !node(3).contact.isCurrent()).isTrue();
+    }
+
+    @Test
     void revokingDoesNotWaitWhenAllNodesAnswer() {
         start(3);
         assertThat(revokeOn(1)).isCompletedWithValue(Confirmation.BY_ALL);
