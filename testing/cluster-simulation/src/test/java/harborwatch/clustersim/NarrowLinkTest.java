@@ -3,6 +3,7 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -35,6 +36,10 @@ class NarrowLinkTest {
 
     @Test
     void soDoLinksThatNarrowToAQuarter() {
+        assertInTimeOnAQuarter();
+    }
+
+    private void assertInTimeOnAQuarter() {
         sites.narrowTo(0.25);
         sites.runFor(10_000);
         sites.widen();
@@ -43,6 +48,13 @@ class NarrowLinkTest {
         assertThat(sites.cluster.hosts)
                 .map(host -> sites.seenAt(host.node, fromMs, fromMs + 10_000).p99Ms())
                 .allMatch(ms -> ms < PROMISED_MS);
+    }
+
+    @Test
+    @KnownBug("forwarded-reports-late-on-narrow-links")
+    void soTheyDoWhenSensorsSendToAnyNode() {
+        sites.cluster.sensorsReachWorkers = false;
+        assertInTimeOnAQuarter();
     }
 
     @Test

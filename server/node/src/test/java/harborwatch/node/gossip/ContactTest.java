@@ -126,7 +126,9 @@ final class ContactTest {
         CompletableFuture<Confirmation> revoked = revokeOn(1);
         pass(Contact.LONGEST_UNAWARE_MS + Gossip.BEAT_EVERY_MS);
 
-        assertThat(revoked.getNow(null).equals(new Confirmation(List.of(3), true)) || !node(3).contact.isCurrent()).isTrue();
+        assertThat(revoked.getNow(null).equals(new Confirmation(List.of(3), true))
+                        || !node(3).contact.isCurrent())
+                .isTrue();
     }
 
     @Test
