@@ -9,6 +9,7 @@ import harborwatch.checker.live.Officers;
 import harborwatch.checker.promise.Latency;
 import harborwatch.checker.run.NodeUsage;
 import harborwatch.client.Format;
+import harborwatch.client.HarborClient;
 import harborwatch.client.Sender;
 import harborwatch.model.Bbox;
 import harborwatch.model.Observations;
@@ -83,6 +84,9 @@ public final class Load implements Callable<Integer> {
 
     @Option(names = "--officers", description = "In all. Default: none.")
     private int officers;
+
+    @Option(names = "--zones", description = "In all, each with a rule on entering. Default: none.")
+    private int zones;
 
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
@@ -162,6 +166,9 @@ public final class Load implements Callable<Integer> {
         System.gc();
         try (var nodes = new Nodes(cluster)) {
             Access access = nodes.found();
+            try (HarborClient client = access.clientFrom(0)) {
+                Zones.put(client, tape, coasts, zones, seed);
+            }
             long startMs = System.currentTimeMillis() + LEAD_MS;
             System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
             accounts.startAt(startMs);
