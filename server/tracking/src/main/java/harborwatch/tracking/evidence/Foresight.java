@@ -1,5 +1,6 @@
 package harborwatch.tracking.evidence;
 
+import harborwatch.tracking.sensor.AwakeClock;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.sensor.Report;
@@ -52,7 +53,7 @@ public final class Foresight {
      * @param missM how far the plot lies from where the track expected it
      * @param seenScans a bit for each of that sensor's last scans that saw the track
      */
-    public static void weigh(Track track, Report plot, Contest contest, double missM, int seenScans) {
+    public static void weigh(Track track, Report plot, Contest contest, double missM, int seenScans, AwakeClock clock) {
         if (track.foresight == Track.UNTRIED) {
             track.foresight = track.isPublishedLive() ? PROVEN : 0;
         }
@@ -68,7 +69,9 @@ public final class Foresight {
         boolean isBorneOut = isBeyondChance || isOnCourse || track.unbrokenScans == UNBROKEN_SCANS;
         // Under many radars no plot comes a second after the last. But any radar that sees it again tests its course.
         boolean isRepeat = track.lastSensorKey == plot.sensor.key || track.unbrokenScans > 1;
-        if (plot.timeMs - track.timeMs >= SAME_MOMENT_MS || isRepeat) {
+        // In and after a backlog, ships' plots go astray far more often than their sensor's strays have told.
+        boolean mayBeAShips = plot.isLate() || (clock.areScansMissing() && plot.errorM <= Report.ROUGH_M && track.unbrokenScans < 2 && (!isOnCourse || contest.hadRivals()));
+        if ((plot.timeMs - track.timeMs >= SAME_MOMENT_MS || isRepeat) && !(isBorneOut && mayBeAShips)) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }
         if (!isOnCourse && byChance > MOST_BY_CHANCE_IF_LOST && mayBeLost(track, plot)) {
