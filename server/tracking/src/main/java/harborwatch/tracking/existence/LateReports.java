@@ -1,5 +1,7 @@
 package harborwatch.tracking.existence;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Verdict;
@@ -59,9 +61,14 @@ public final class LateReports {
     private final Continuations continuations;
     private final Smoother smoother = new Smoother();
     private final List<Track> due = new ArrayList<>();
+    /** The trails that wait for a lull. Their tracks can rest meanwhile. */
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+
     private final Measurement place = new Measurement();
     private final Gaussian belief = new Gaussian();
     private final Position position = new Position();
+
+    private record Waiting(Track track, long untilAwakeMs) {}
 
     public LateReports(Tracks tracks, Changes changes) {
         this.tracks = tracks;
@@ -76,7 +83,7 @@ public final class LateReports {
         return !track.isBehind || (track.hasIdentity() && track.speedMps() + track.errMps < Motion.ANCHORED_MPS);
     }
 
-    public static boolean awaitsRefilter(Track track) {
+    private static boolean awaitsRefilter(Track track) {
         return track.backlog.trailGain >= Trails.GAIN_IN_LULL;
     }
 
@@ -109,32 +116,42 @@ public final class LateReports {
 
     /** Call it at each review of a track. A stray late report now and then is not worth a revision. */
     public void review(Track track) {
-        if (track.backlog.trailGain > 0 && clock.awakeMs() > track.backlog.lateAwakeMs + LULL_MS) {
-            if (awaitsRefilter(track)) {
-                due.add(track);
-            } else {
-                track.backlog.trailGain = 0;
+        if (!awaitsRefilter(track) && clock.awakeMs() > track.backlog.lateAwakeMs + LULL_MS) {
+            track.backlog.trailGain = 0;
+        }
+    }
+
+    /** Call it once a step, after the reports.  */
+    public void refilter(Allowance allowance) {
+        for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
+            refilterIfOwed(due.get(i));
+        }
+        due.clear();
+        while (!waiting.isEmpty() && waiting.element().untilAwakeMs < clock.awakeMs() && allowance.spend(0)) {
+            Track track = waiting.remove().track;
+            if (awaitsRefilter(track) && clock.awakeMs() <= track.backlog.lateAwakeMs + LULL_MS) {
+                waiting.add(new Waiting(track, clock.awakeMs() + LULL_MS));
+            } else if (awaitsRefilter(track)) {
+                tracks.meter.add(Meter.REFILTER);
+                refilterIfOwed(track);
             }
         }
     }
 
-    /** Call it once a step, after the reports. A trail that the budget does not reach is due again at its review. */
-    public void refilter(Allowance allowance) {
-        for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
-            Track track = due.get(i);
-            if (tracks.holds(track) && !track.isGhost() && track.backlog.trailGain > 0) {
-                track.backlog.trailGain = 0;
-                refilter(track);
-            }
+    private void refilterIfOwed(Track track) {
+        boolean isOwed = tracks.holds(track) && !track.isGhost() && track.backlog.trailGain > 0;
+        track.backlog.trailGain = 0;
+        if (isOwed) {
+            refilter(track);
         }
-        due.clear();
     }
 
     private void note(Track track, double evidence, double gain) {
         track.backlog.lateAwakeMs = clock.awakeMs();
+        boolean wasWaiting = awaitsRefilter(track);
         track.backlog.trailGain += (float) gain;
-        if (awaitsRefilter(track)) {
-            tracks.timers.wake(track);
+        if (!wasWaiting && awaitsRefilter(track)) {
+            waiting.add(new Waiting(track, clock.awakeMs() + LULL_MS));
         }
         if (track.backlog.trailGain >= GAIN_AT_ONCE) {
             due.add(track);
