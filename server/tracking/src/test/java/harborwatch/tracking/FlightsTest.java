@@ -70,6 +70,36 @@ class FlightsTest {
         assertThat(desk.liveRows()).hasSize(1);
     }
 
+    @Test
+    void onlyATimelyPlotMakesARunOfStraysLive() {
+        var desk = new Desk();
+        for (int second = 0; second <= 32; second += 4) {
+            desk.report("radar", 0, 20_000);
+            if (second >= 20) {
+                desk.report("radar", 141.0 * second, 0);
+                desk.stateError(10);
+            }
+            desk.play(0, second < 32 ? 4 : 1, _ -> {});
+        }
+        assertThat(desk.unconfirmedRows()).hasSize(1);
+
+        desk.play(33, 38, _ -> {});
+        desk.play(33, 36, second -> {
+            desk.report("radar", 141.0 * second, 0);
+            desk.stateError(10);
+            desk.backdate(5_000);
+        });
+
+        assertThat(desk.everLive).hasSize(1);
+
+        for (int second = 41; second < 60; second += 4) {
+            desk.report("radar", 141.0 * second, 0);
+            desk.stateError(10);
+            desk.play(0, 4, _ -> {});
+        }
+        assertThat(desk.everLive).hasSize(2);
+    }
+
     private static Shown play(Sky sky, int takeoverEveryS) {
         var desk = new Desk();
         var random = new SplittableRandom(1);

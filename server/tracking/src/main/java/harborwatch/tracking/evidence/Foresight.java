@@ -1,8 +1,8 @@
 package harborwatch.tracking.evidence;
 
-import harborwatch.tracking.sensor.AwakeClock;
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Track;
@@ -70,7 +70,11 @@ public final class Foresight {
         // Under many radars no plot comes a second after the last. But any radar that sees it again tests its course.
         boolean isRepeat = track.lastSensorKey == plot.sensor.key || track.unbrokenScans > 1;
         // In and after a backlog, ships' plots go astray far more often than their sensor's strays have told.
-        boolean mayBeAShips = plot.isLate() || (clock.areScansMissing() && plot.errorM <= Report.ROUGH_M && track.unbrokenScans < 2 && (!isOnCourse || contest.hadRivals()));
+        boolean mayBeAShips = plot.isLate()
+                || (clock.areScansMissing()
+                        && plot.errorM <= Report.ROUGH_M
+                        && track.unbrokenScans < 2
+                        && (!isOnCourse || contest.hadRivals()));
         if ((plot.timeMs - track.timeMs >= SAME_MOMENT_MS || isRepeat) && !(isBorneOut && mayBeAShips)) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }

@@ -99,11 +99,6 @@ public final class Hull {
         ship.slewRad = (float) Math.max(kept * ship.slewRad, Math.abs(ship.turnedRad));
     }
 
-    /** Its stated length, or else that of the longest ships. */
-    public static double longestM(Track ship) {
-        return Outline.lengthM(ship.outline) == 0 ? 2 * HALF_LONGEST_M : Outline.lengthM(ship.outline);
-    }
-
     /** How far from the track its echoes can lie. */
     public static double reachM(Track ship) {
         if (Outline.lengthM(ship.outline) == 0) {

@@ -315,7 +315,7 @@ final class Distinctness {
     }
 
     private boolean haveKeptCompany(Track ship, Track other) {
-        return scansOf(ship, other, Integer.SIZE).resolved() >= SCANS_OF_COMPANY;
+        return tracks.detections.timesResolved(ship, other, Integer.SIZE) >= SCANS_OF_COMPANY;
     }
 
     private boolean hasNoEcho(Track track) {

@@ -2,7 +2,6 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
-import harborwatch.model.Status;
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.evidence.Blindness;
@@ -230,8 +229,7 @@ final class Duplicates {
                 tracks.filters.suggest(track, other.eastMps, other.northMps);
                 tracks.index.follow(track);
             }
-            boolean junior =
-                    Identities.conflict(track, other) ? Identities.isDisplacedBy(track, other) : other.outranks(track);
+            boolean junior = other.outranks(track);
             // A senior speaks up only if it has cause, or its junior would not look soon.
             boolean weighs =
                     junior || other.isGhost() || track.searchRestMs == 0 || (!track.isAtEase && other.isAtEase);
@@ -276,7 +274,6 @@ final class Duplicates {
         for (Track other : around) {
             if ((other.isLive() || other.bars(track) || hideEachOther(track, other))
                     && mayBeOne(track, other)
-                    && !Identities.conflict(track, other)
                     && (mayHaveSprungFrom(track, other) || sightings.haveSharedPlots(track, other))
                     && !successions.mayBeAnother(other, track, around)
                     && (track.hasIdentity() == other.hasIdentity() || mayBeOneShip(track, other))
@@ -459,7 +456,6 @@ final class Duplicates {
         if (boat.hasIdentity()
                 || !(pasts.isBystander(boat, ship)
                         || (ship.hasIdentity() && Encounters.wereLongSeenTogether(ship, boat, tracks))
-                        || parts.mayHaveAnotherEcho(ship, boat)
                         || Identities.isOffCourseOf(ship, boat.timeMs, boat.latE7, boat.lonE7, boat.errM))) {
             return false;
         }
@@ -469,14 +465,9 @@ final class Duplicates {
     }
 
     private void merge(Track track, Track other) {
-        if (Identities.conflict(track, other)) {
-            Track displaced = Identities.isDisplacedBy(track, other) ? track : other;
-            if (!displaced.isGhost() && !displaced.isInDistress()) {
-                changes.finish(displaced, Status.ENDED, 0);
-            }
-        } else if (other.isGhost()) {
+        if (other.isGhost()) {
             edges.sendToMerge(track, other);
-        } else if (!parts.mergesAsEcho(track, other)) {
+        } else {
             changes.merge(track, other);
         }
     }

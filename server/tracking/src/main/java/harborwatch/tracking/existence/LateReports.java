@@ -1,7 +1,5 @@
 package harborwatch.tracking.existence;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Verdict;
@@ -22,8 +20,10 @@ import harborwatch.tracking.state.Meter;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Contest;
 import harborwatch.tracking.track.Track;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Uses late reports in event time.

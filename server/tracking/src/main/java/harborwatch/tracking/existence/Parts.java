@@ -3,18 +3,13 @@ package harborwatch.tracking.existence;
 import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.model.Status;
-import harborwatch.tracking.Tuning;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.estimation.Gaussian;
-import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Casualties;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
-import harborwatch.tracking.evidence.Pace;
-import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.filtering.Filters;
 import harborwatch.tracking.geometry.Measurement;
-import harborwatch.tracking.geometry.Position;
 import harborwatch.tracking.pairs.Aliases;
 import harborwatch.tracking.pairs.Antennas;
 import harborwatch.tracking.pairs.Echoes;
@@ -49,9 +44,7 @@ final class Parts {
     /** A part that has strayed may come back, as a ship finishes its turn. */
     private static final long DOUBTED_MS = 6_000;
 
-    /** A part moves its whole once the last fix is this old, and then this often. */
-    private static final long FIX_SERVES_MS = 12_000;
-
+    /** An echo that is newer by this much gives the united track its state. */
     private static final long CARRIED_AFTER_MS = 3_000;
 
     private final Tracks tracks;
@@ -63,8 +56,6 @@ final class Parts {
     private final Echoes echoes;
     private final Aliases aliases;
     private final StationKeeping stationKeeping;
-
-    private final Position place = new Position();
 
     Parts(Tracks tracks, Changes changes, Edges edges) {
         this.tracks = tracks;
@@ -93,7 +84,7 @@ final class Parts {
                 track.hasIdentity() ? matchAlias(track, peer, whole, SLACK) : echoes.match(track, peer, whole, SLACK);
         if (match == Match.POSSIBLE || match == Match.SURE) {
             part.strayedAwakeMs = 0;
-            support(track, part, whole);
+
         } else if (part.strayedAwakeMs == 0) {
             part.strayedAwakeMs = clock.awakeMs();
         } else if (clock.awakeMs() - part.strayedAwakeMs > STRAY_MS) {
@@ -203,35 +194,6 @@ final class Parts {
         changes.touch(ship);
     }
 
-    /** For two tracks that are one ship. Returns true if it has merged them as its antenna's and its echo's. */
-    boolean mergesAsEcho(Track track, Track other) {
-        Track ship = track.hasIdentity() ? track : other;
-        Track echo = ship == track ? other : track;
-        if (!ship.hasIdentity()
-                || echo.hasIdentity()
-                || !mayJoin(ship)
-                || !mayJoin(echo)
-                || !Identities.isFresh(ship, clock.nowMs())
-                || !Identities.liesWhereItsFixLeads(ship)
-                || !(Hull.isKnownLong(ship) || Hull.isKnownLong(echo))
-                || Pace.recentPlots(ship, clock.awakeMs()) > Pace.recentPlots(echo, clock.awakeMs())
-                || !Antennas.mayLeadToEcho(ship, pair.of(ship, echo).gap)) {
-            return false;
-        }
-        unite(echo, ship);
-        return true;
-    }
-
-    /** True for a long ship under way that scans miss, if another track is as likely to be its echo as this one. */
-    boolean mayHaveAnotherEcho(Track ship, Track echo) {
-        return ship.hasIdentity()
-                && Hull.isStatedLong(ship)
-                && ship.speedMps() > Tuning.AT_REST_MPS
-                && Identities.isFresh(ship, clock.nowMs())
-                && Pace.recentPlots(ship, clock.awakeMs()) < Pace.recentPlots(echo, clock.awakeMs()) / 2
-                && !echoes.isOnlyEcho(echo, ship);
-    }
-
     private void unite(Track echo, Track ship) {
         Measurement gap = pair.of(ship, echo).gap;
         ship.setEcho(gap.east, gap.north);
@@ -304,45 +266,5 @@ final class Parts {
         track.isUnconfirmed = false;
         changes.touch(track);
         edges.ghosts.announce(track);
-    }
-
-    /** A part's reports are its object's. They keep the whole on the screen, and move it while its own are wanting. */
-    private void support(Track track, Part part, Track whole) {
-        if (whole.isGhost() || track.isBehind || whole.isInDistress()) {
-            return;
-        }
-        whole.missesInARow = 0;
-        whole.score = (float) Math.max(whole.score, Score.TO_SHOW);
-        whole.plots = Math.max(whole.plots, track.plots);
-        whole.plotAwakeMs = Math.max(whole.plotAwakeMs, track.plotAwakeMs);
-        Course fix = whole.transponder.fix;
-        if (fix == null || track.hits < Tuning.CONVERGED_HITS || fix.speedMps() < Motion.ANCHORED_MPS) {
-            return;
-        }
-        if (part.fixMs != fix.timeMs() && whole.timeMs == fix.timeMs() && !track.hasIdentity()) {
-            Measurement gap = pair.at(track, whole, fix.timeMs()).gap;
-            part.fixMs = fix.timeMs();
-            part.aheadM = (gap.east * fix.eastMps() + gap.north * fix.northMps()) / fix.speedMps();
-            part.rightM = (gap.east * fix.northMps() - gap.north * fix.eastMps()) / fix.speedMps();
-        }
-        boolean isMeasured = track.hasIdentity() || part.fixMs != Long.MIN_VALUE;
-        double speedMps = track.speedMps();
-        if (isMeasured
-                && speedMps > Motion.ANCHORED_MPS
-                && track.timeMs - whole.timeMs > CARRIED_AFTER_MS
-                && track.timeMs - fix.timeMs() > FIX_SERVES_MS) {
-            tracks.trails.mark(whole, track.timeMs);
-            tracks.filters.copy(track, whole);
-            place.set(track.latE7, track.lonE7)
-                    .move(
-                            (part.aheadM * track.eastMps + part.rightM * track.northMps) / speedMps,
-                            (part.aheadM * track.northMps - part.rightM * track.eastMps) / speedMps);
-            whole.latE7 = place.latE7;
-            whole.lonE7 = place.lonE7;
-            whole.heardAwakeMs = track.heardAwakeMs;
-            whole.downtimeMs = track.downtimeMs;
-            changes.touch(whole);
-            tracks.index.follow(whole);
-        }
     }
 }

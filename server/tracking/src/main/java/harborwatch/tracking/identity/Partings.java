@@ -68,7 +68,7 @@ public final class Partings {
         } else if (!whole.transponder.route.isStraight()
                 && part.isSeenAt(whole.timeMs)
                 && EchoSearch.hasSeenOnly(part, whole)) {
-            EchoSearch.link(whole, part, tracks);
+            EchoSearch.link(whole, part);
         }
     }
 
@@ -83,7 +83,7 @@ public final class Partings {
             Track found = search.find(ship, echo);
             echo = found != null && (echo == null || found.isPublishedLive()) ? found : echo;
         }
-        LostEcho lost = echo == null ? own.lostEcho : EchoSearch.link(ship, echo, tracks);
+        LostEcho lost = echo == null ? own.lostEcho : EchoSearch.link(ship, echo);
         if (lost == null) {
             return;
         }

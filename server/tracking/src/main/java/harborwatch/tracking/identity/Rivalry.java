@@ -213,7 +213,7 @@ public final class Rivalry {
             weighSplit(track, own.partner);
         }
         for (Track other = firstWith(track.identity); other != null; other = other.nextWithIdentity) {
-            if (mayCompete(track, other) && !isStationBeside(track, other)) {
+            if (mayCompete(track, other)) {
                 weighNamesake(track, other);
             }
         }
@@ -239,15 +239,6 @@ public final class Rivalry {
         if (credit != own.credit) {
             grant(track);
         }
-    }
-
-    /** Stations report minutes apart, and one that has been proven waits only for those that have fallen silent under radar. */
-    private static boolean isStationBeside(Track track, Track other) {
-        Transponder theirs = other.transponder;
-        long heardMs = track.transponder.heardMs;
-        return heardMs >= theirs.heardMs
-                && Identities.areTwoStations(track, other)
-                && !(theirs.isOverdueAt(heardMs) && other.isSeenAt(heardMs));
     }
 
     /** True for namesakes that have each been heard while the other went on. */

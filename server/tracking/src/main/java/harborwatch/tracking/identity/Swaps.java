@@ -36,7 +36,7 @@ public final class Swaps {
                 return false;
             }
             changes.disown(track, heir);
-            EchoSearch.noteDisowned(track, namesake, tracks);
+            EchoSearch.noteDisowned(track, namesake);
             return true;
         }
         Track leftBehind = track.wasEverLive ? leftAtItsBerth(track) : null;

@@ -71,12 +71,6 @@ public final class EchoSearch {
         return wasMissedBy(ship, echo.timeMs);
     }
 
-    /** True if one object's plots can fall to either track, and no scan has lately seen both. */
-    static boolean shareOneEcho(Track track, Track ship, Tracks tracks) {
-        double reachM = MARGIN_M + 2 * ERRORS * Math.max(track.sight.errorM, ship.sight.errorM) + hullM(ship);
-        return Course.of(ship).distanceTo(track) < reachM && !tracks.detections.hasSeenBoth(track, ship);
-    }
-
     private static double hullM(Track ship) {
         return Math.max(ship.echoM(), Hull.isKnownLong(ship) ? Hull.reachM(ship) : 0);
     }
@@ -281,9 +275,9 @@ public final class EchoSearch {
     }
 
     /** Call it for a track that has lost its name to another. Until scans see that one, there is only one echo. */
-    public static void noteDisowned(Track echo, Track ship, Tracks tracks) {
+    public static void noteDisowned(Track echo, Track ship) {
         if (!ship.isSeenAt(echo.timeMs)) {
-            link(ship, echo, tracks);
+            link(ship, echo);
         }
     }
 
@@ -292,7 +286,7 @@ public final class EchoSearch {
         return echo.isPublishedLive() && (lost.wasLive || ship.sight.count > 0 || eitherMoves(echo, ship));
     }
 
-    public static LostEcho link(Track ship, Track echo, Tracks tracks) {
+    public static LostEcho link(Track ship, Track echo) {
         Transponder own = ship.transponder;
         LostEcho lost = own.lostEcho == null ? new LostEcho(Course.of(echo)) : own.lostEcho;
         own.lostEcho = lost;
@@ -300,7 +294,7 @@ public final class EchoSearch {
         lost.trackId = echo.id;
         lost.course = Course.of(echo);
         lost.wasLive = isLiveApart(echo, ship, lost);
-        if (hasSeenOnly(echo, ship) || shareOneEcho(echo, ship, tracks)) {
+        if (hasSeenOnly(echo, ship)) {
             lost.missedMs = echo.timeMs;
         }
         return lost;

@@ -116,12 +116,8 @@ public final class Echoes {
                 && Passages.judge(track, ship, tracks, pair) == Passages.Finding.KEEPS_STATION
                 && (Hull.isSeenToReach(track, echoM, track.timeMs - Hull.ENDS_PLAIN_MS)
                         || !isBesideAnEcho(track, ship, ship))
-                && isOnlyEcho(track, ship);
-    }
-
-    public boolean isOnlyEcho(Track track, Track ship) {
-        return antennas.isOnlyEcho(
-                ship.positionAt(track.timeMs, place), track.timeMs, pair.of(ship, track).gap, ship, track);
+                && antennas.isOnlyEcho(
+                        ship.positionAt(track.timeMs, place), track.timeMs, pair.of(ship, track).gap, ship, track);
     }
 
     /**

@@ -281,11 +281,7 @@ public final class Encounters {
     public static boolean wereLongSeenTogether(Track ship, Track boat, Tracks tracks) {
         return tracks.clock.nowMs() - Math.min(ship.sight.timeMs, boat.sight.timeMs) < SHIP_LOOKS_MS
                 && !Hull.isKnownLong(ship)
-                && scansTogether(ship, boat, tracks) >= SCANS_TOGETHER_IN_LINE;
-    }
-
-    private static int scansTogether(Track named, Track other, Tracks tracks) {
-        return tracks.detections.overlap(named, other, 0, Integer.SIZE).resolved();
+                && tracks.detections.timesResolved(ship, boat, Integer.SIZE) >= SCANS_TOGETHER_IN_LINE;
     }
 
     private boolean hadAnEchoEach(Track named, Track other) {
@@ -296,7 +292,8 @@ public final class Encounters {
         // Rough plots of a hull's middle fall to the tracks on its ends by turns, so that either seems to fade.
         boolean mayBeEnds = mayBeOnItsHull(named);
         return pair.gap.length() > Math.max(APART_M, mayBeEnds ? RESOLVED_ERRORS * Math.sqrt(other.sight.widestM2) : 0)
-                && scansTogether(named, other, tracks) >= (mayBeEnds ? SCANS_TOGETHER_IN_LINE : SCANS_TOGETHER);
+                && tracks.detections.timesResolved(named, other, Integer.SIZE)
+                        >= (mayBeEnds ? SCANS_TOGETHER_IN_LINE : SCANS_TOGETHER);
     }
 
     /** Call it with the pair set. */

@@ -100,7 +100,6 @@ public final class Pair {
                 || (track.isMoored() && other.isMoored())
                 || (track.differsInNatureFrom(other) && !Identities.areAliases(track, other))
                 || (track.identity != other.identity && (track.isBeacon() || other.isBeacon()))
-                || (track.isInDistress() && other.isInDistress() && Identities.conflict(track, other))
                 || Casualties.areApart(track, other)
                 || (track.label != null && other.label != null && !track.label.equals(other.label))
                 || Dormancy.holds(track)
@@ -110,8 +109,6 @@ public final class Pair {
                 || wereTwoBeforeAnOutage(track, other)
                 || Encounters.wereApart(track, other)
                 || cross(track, other)
-                || overflies(track, other)
-                || overflies(other, track)
                 || flyApart(track, other);
     }
 
@@ -132,12 +129,6 @@ public final class Pair {
                 && track.leap == null
                 && other.leap == null
                 && Math.abs(track.timeMs - other.timeMs) < Math.min(track.overdueMs(), other.overdueMs()) + 2_000;
-    }
-
-    private static boolean overflies(Track aircraft, Track ship) {
-        return aircraft.speedMps() > Motion.FASTEST_VESSEL_MPS + 3 * aircraft.errMps
-                && ship.hits >= YOUNG_HITS
-                && aircraft.speedSquared() > 9 * ship.speedSquared();
     }
 
     /** True if one surely flies, and neither errors nor a turn can give it the other's velocity. Their places say little. */

@@ -76,17 +76,10 @@ public final class Partners {
         return hasSplitFrom(track, other) || hasSplitFrom(other, track);
     }
 
-    /** True for a second aircraft that was already sending the identity while the parent had it. */
-    private static boolean isAnothers(Track track, Track parent) {
-        return track.transponder.isShared
-                && track.birthMs < parent.transponder.partnerMs
-                && track.transponder.partner != parent.identity;
-    }
-
     private static boolean hasSplitFrom(Track track, Track parent) {
         Transponder both = parent.transponder;
         return both.partner != Identity.NONE
-                && ((track.identity == both.partner && !isAnothers(track, parent))
+                && (track.identity == both.partner
                         || (track.identity == parent.identity
                                 && track.birthMs > parent.birthMs
                                 && Math.abs(track.birthMs - both.ownMs) < SPLIT_MS));

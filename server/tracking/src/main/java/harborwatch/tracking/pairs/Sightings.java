@@ -8,7 +8,6 @@ import harborwatch.tracking.evidence.Gaps;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.state.Tracks;
-import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 import java.util.List;
@@ -21,7 +20,6 @@ public final class Sightings {
     /** Tracks this near can split an object's plots by sensor, each plot being off in its own sensor's way. */
     static final double NEAR_SQUARED = 90;
 
-    private static final double ALIAS_SQUARED = 30;
     private static final double YOUNG_NEAR_M = 220;
     private static final double NEAR_ERRORS = 18;
     private static final double WIDEST_NEAR_M = 350;
@@ -77,9 +75,7 @@ public final class Sightings {
 
     public Verdict judge(Track track, Track other, List<Track> around) {
         pair.of(track, other);
-        if (areOneAircraft(track, other)) {
-            return Verdict.ONE_OBJECT;
-        }
+
         boolean splitBySensor = mayBeFixesOf(track, other) || mayBeFixesOf(other, track);
         if (!splitBySensor && !isNear(track, other, around)) {
             return Verdict.APART;
@@ -99,7 +95,7 @@ public final class Sightings {
 
     public boolean isProvenApart(Track track, Track other, List<Track> around) {
         pair.of(track, other);
-        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track) || areOneAircraft(track, other)) {
+        if (mayBeFixesOf(track, other) || mayBeFixesOf(other, track)) {
             return false;
         }
         if (!isNear(track, other, around)) {
@@ -121,9 +117,7 @@ public final class Sightings {
         if ((track.hasIdentity() && track.identity == other.identity) || track.mooring != null) {
             return false;
         }
-        int resolved = tracks.detections
-                .overlap(track, other, Detections.WINDOW_MS, MEMORY_SCANS)
-                .resolved();
+        int resolved = tracks.detections.timesResolved(track, other, MEMORY_SCANS);
         return resolved >= SCANS_TO_RESOLVE_IN_A_CROWD
                 || (resolved >= SCANS_TO_RESOLVE && room.isClearAround(track, CLEAR_M, 1));
     }
@@ -147,11 +141,7 @@ public final class Sightings {
 
     /** True if half of a sensor's last scans saw both. A scan or two that miss one of them then prove nothing. */
     public boolean haveKeptCompany(Track track, Track other) {
-        return 2
-                        * tracks.detections
-                                .overlap(track, other, Detections.WINDOW_MS, MEMORY_SCANS)
-                                .resolved()
-                >= MEMORY_SCANS;
+        return 2 * tracks.detections.timesResolved(track, other, MEMORY_SCANS) >= MEMORY_SCANS;
     }
 
     private boolean takeTurns(Track track, Track other, Detections.Overlap overlap) {
@@ -174,11 +164,6 @@ public final class Sightings {
 
     private static boolean eitherReportsItself(Track track, Track other) {
         return Identities.reportsItself(track, other.timeMs) || Identities.reportsItself(other, track.timeMs);
-    }
-
-    /** Aircraft keep far apart, so transponders of two schemes that fly this close are on one. */
-    private boolean areOneAircraft(Track track, Track other) {
-        return Identities.areAliases(track, other) && pair.gap.distanceSquared() < ALIAS_SQUARED;
     }
 
     /** A young or vague track can live on the plots of a sensor whose bias and scatter are not yet known. */
@@ -216,8 +201,7 @@ public final class Sightings {
                 && !plots.hasIdentity()
                 && square(pair.gap.east) + square(pair.gap.north) < square(reachM(fixes.transponder) + 2 * plots.errM)
                 && !tracks.detections.hasSeenSince(fixes, plots.timeMs - Detections.WINDOW_MS)
-                && tracks.detections.hasAny(plots)
-                && !wereLongNeighbours(fixes, plots);
+                && tracks.detections.hasAny(plots);
     }
 
     /** Fixes that state no error are taken to be rough only while they scatter. */
@@ -225,13 +209,5 @@ public final class Sightings {
         return own.hasFitted && own.fix != null
                 ? Math.min(own.reachM, Report.REACH_SIGMAS * own.fix.errM())
                 : own.reachM;
-    }
-
-    /** An echo can fade. Fixes that state no error may then reach a boat that has long had plots of its own. */
-    private static boolean wereLongNeighbours(Track ship, Track boat) {
-        return boat.wasEverLive
-                && ship.sight.count >= MEMORY_SCANS
-                && ship.sight.timeMs - Math.max(ship.birthMs, boat.birthMs) > Identities.NEIGHBOURS_MS
-                && Course.of(ship).distanceTo(boat) > 2 * Pair.TOUCHING_M;
     }
 }

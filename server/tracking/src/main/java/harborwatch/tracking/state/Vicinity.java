@@ -39,17 +39,14 @@ public final class Vicinity {
     public List<Track> at(Position place, long timeMs, double radiusM) {
         tracks.index.aim(place, timeMs, reach.spread(radiusM * radiusM, 0, radiusM * radiusM), 1);
         tracks.index.run(1, slots, ends);
+        tracks.prefetch.forTracks(slots);
         return in(slots);
     }
 
-    public List<Track> in(IntArrayList found) {
-        return in(found, 0, found.size());
-    }
-
     /** A slot may have been emptied since it was found. */
-    public List<Track> in(IntArrayList found, int from, int to) {
-        var near = new ArrayList<Track>(to - from);
-        for (int i = from; i < to; i++) {
+    public List<Track> in(IntArrayList found) {
+        var near = new ArrayList<Track>(found.size());
+        for (int i = 0; i < found.size(); i++) {
             Track track = tracks.at(found.getInt(i));
             if (track != null) {
                 near.add(track);
