@@ -127,7 +127,6 @@ public final class Ghosts {
         int[] audience = inquiries.withRivals(track, audienceOf(track));
         if (track.isLive()
                 || track.isSuppressed()
-                || (track.hits > 1 && clock.awakeMs() - track.heardAwakeMs <= REVIEW_MS)
                 || clock.awakeMs() + restMs - REVIEW_MS / 2 > track.custody.renewalAwakeMs
                 || !Arrays.equals(audience, track.custody.shownTo)) {
             send(track, audience, restMs);
