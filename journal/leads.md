@@ -66,7 +66,7 @@ A suspicion that was shown to be a bug has [a file of its own](bugs/README.md). 
 
 These were seen, and have no test yet.
 
-- A large read of `/v1/history` takes 1.3 to 1.4 times as long as in 0.13.0: 210 and 234 ms against 160 and 169, for 5,071 tracks. The rest has not been profiled.
+- A large read of `/v1/history` takes 1.3 to 1.4 times as long as in 0.13.0: 210 and 234 ms against 160 and 169, for 5,071 tracks. The cause is [not in writing the reply](cost-of-a-request.md#reads-of-history); `PlaybackSearch.join` takes the most.
 - Playback up to the present stops a ship at her last trail point, up to 300 m behind for one that reports once a minute.
 - After a shard is wiped, a ship that had been handed to it is twice in playback, and a restore lists all earlier time as a gap.
 - A flood of false distress under many sensors' names can delay the copies of real casualties' records.
