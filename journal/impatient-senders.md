@@ -27,17 +27,19 @@ The tracker and the gateway became cheaper between the builds, so only the order
 | 2, a third taken in bursts; 35% | before, under the profiler | 12.4 | 11,800 | 12,749 |
 | | no backlog and no 429 while senders give up | 3.7 | 18,700 | 2,210 |
 | | and no usual rates for a backlog, on a slower machine | 4.9; 14.6 in its worst 5 s | 8,300 | 11,449 |
-| | and nothing over 1.4 s old, with the yardstick mended | **3.3** | 21,200 | 3,144 |
+| | and nothing over 1.4 s old, with the yardstick mended | 3.3 | 21,200 | 3,144 |
+| | and a successor halves its times while gateways shed | **3.1** | 26,400 | 1,395 |
 | The same; 50% | before; void, since the load ran 1.3 s late | 14.1 | 13,900 | 14,740 |
 | | no backlog and no 429; void alike | 7.3 | 7,000 | 19,268 |
 | | and no usual rates, with no skim at all | 4.5 | 11,100 | 15,694 |
-| 3; all | the last | **3.5** | 100,400 | 7,224 |
+| 3; all | nothing over 1.4 s old | 3.5 | 100,400 | 7,224 |
+| | and a successor halves its times while gateways shed | **2.8** | 102,500 | 3,299 |
 | 2; 50%, with `--insist` | with no usual rates | **29.6** | 37,400 | 33,675 |
 
-So the collapse is gone, but the promise of 3 s is still missed by a little around a kill, and [wholly if senders insist](bugs/resends-are-late-in-a-deep-shortage.md).
+So the collapse is gone, but the promise of 3 s is only just kept or missed around a kill, and [wholly if senders insist](bugs/resends-are-late-in-a-deep-shortage.md).
 
-**The shortage is far from 85% of the best rate.** On three cores the flush saved 63,000 to 90,000 a second, and two nodes saved 152,000 just after it. The takeover, the compilers and 3,500 requests a second have the rest.
-In the 5 s after the flush, 1.2% was refused at a p99 of 0.36 s, and then nothing.
+**85% of the best rate is not shown.** On three cores the two halves of the flush saved 63,000 and 90,000 a second in one run, and 113,000 and 221,000 in the last. The best rate was not measured, and is at least that.
+The takeover, the compilers and 3,500 requests a second have the rest. In the 5 s after the flush, 1.2 and 0.07% were refused, at a p99 of 0.36 and 0.19 s, and then nothing. On two cores it was 19 and 9%, and then 1.4 and 0.
 
 ## Needless refusals
 

@@ -1,4 +1,4 @@
-# If senders resend refused lines each second through a deep shortage of CPU, accepted reports take up to 30 s; without that, up to 3.5 s
+# If senders resend refused lines each second through a deep shortage of CPU, accepted reports take up to 30 s; without that, a little over 3 s
 
 - State: open
 - Kind: overload
@@ -6,7 +6,7 @@
 - Test: none, since it takes real processes. `testing/benchmarks/yardstick storm --node-cores 2 --scale 0.5 --insist` shows it
 
 This is what is left of [the collapse](plain-senders-collapse-the-cluster.md). A report whose attempt had no answer counts from that attempt. A gateway now [refuses such reports](../impatient-senders.md) while senders give up
-(`FloodedGatewayTest.whatMayHaveUsedUpItsTimeAtAnotherNodeIsRefusedAndNotAskedToComeAgain`). That took the worst 10 s from 12 s to 3.3 or 3.5, in one run each on two and on three cores, with a kill.
+(`FloodedGatewayTest.whatMayHaveUsedUpItsTimeAtAnotherNodeIsRefusedAndNotAskedToComeAgain`). That took the worst 10 s from 12 s to 3.1 on two cores and 2.8 on three, in one run each, with a kill.
 
 A sender that insists gets them saved once the shortage is over, and they are then late. Only answering nearly every attempt within 1.5 s would cure that.
 Two things were not tried. One is to answer a question for repeats off the worker's thread, which needs a proof of leadership without a commit. The other is a longer `Retry-After` for a body that was refused before.

@@ -148,7 +148,9 @@ public final class Intake {
         if (planner.isDue(nowMs) || isShort() != wasShort) {
             replan(ahead, nowMs);
         }
-        boolean isPressed = isShort() && nowMs - Math.max(questionedAtMs, queues.resentAtMs) < PRESSED_FOR_MS;
+        boolean isPressed = isShort()
+                ? nowMs - Math.max(questionedAtMs, queues.resentAtMs) < PRESSED_FOR_MS
+                : pace.isTakingOver() && isShed(nowMs);
         long excusedUntilMs = isShed(nowMs) ? Long.MIN_VALUE : outageEndedAtMs;
         turn = new Turn(queues, pace, shortfall, planner, new Turn.Conditions(ahead, isPressed, excusedUntilMs, nowMs));
         turn.fill();

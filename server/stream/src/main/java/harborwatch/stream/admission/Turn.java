@@ -48,7 +48,7 @@ final class Turn {
     private static final long UNSEEN_MS = 500;
 
     /**
-     * @param isPressed whether the shortage lasts, and gateways shed or senders resend. All of a node is then slow, and all times are halved
+     * @param isPressed whether gateways shed or senders resend in a lasting shortage, or gateways shed in a takeover. All of a node is then slow, and all times are halved
      * @param excusedUntilMs what arrived by then has waited through an outage
      */
     record Conditions(Ahead ahead, boolean isPressed, long excusedUntilMs, long nowMs) {}

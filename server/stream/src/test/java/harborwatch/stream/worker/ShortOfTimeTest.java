@@ -83,6 +83,23 @@ class ShortOfTimeTest {
         assertThat(rig.longestWaitMs()).isLessThan(2_600);
     }
 
+    /** All of its node is then slow, so a report needs 300 ms more from its commit to a screen. */
+    @Test
+    void butOneWhoseGatewaysShedLeavesTimeForThat() {
+        Feed coast = rig.feed(300, 0, 3).at(5_000);
+        Feed shed = rig.feed(300, 0, 3).at(1).sentBy(coast);
+        rig.run(15_000);
+        rig.resetCounts();
+        rig.takeOverAfter(1_200);
+        shed.mayBeShed = true;
+        shed.asksWhenShed = true;
+        shed.at(50_000);
+        rig.slowness = 5;
+        rig.run(6_000);
+
+        assertThat(rig.committedAgesMs.intStream().max().orElseThrow()).isLessThan(2_700);
+    }
+
     /** The views of a node with many screens are often so late. */
     @Test
     void aShortWorkerDoesNotRestForViewsThatAreInTime() {
