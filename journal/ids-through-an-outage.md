@@ -1,1 +1,43 @@
 # Ids through an outage
+
+**The problem.** After a minute with no tracker, no nameless ship in busy water kept her id: 0 of 995 steady ones in three runs of `tessaly`. Her trail and her notes stayed on an ended track.
+That was on purpose. A track was found again by its first plot, and [68 of 4,545 ids had gone to another ship](bugs/b10-name-passes-between-ships.md). One plot says only where something is, and ten ships can have come there.
+
+**The design.** The old track takes no plot. The ship begins a new track, which after some seconds also says how she moves. `Reacquisition` then weighs all unheard ships against all new tracks at once, and
+merges a pair when its odds are 400 to 1. A lone ship far from any edge still simply goes on. Where the odds are only better than even, the new track names the old one as `formerly`, and the console shows both trails and both sets of notes.
+
+A removed boat that has turned is the pair that is left over, so the same contest replaced the muster, its roll calls between shards and the committed list of lost ships.
+Sought tracks are ordinary rows, and both sides of an edge see them as ghosts. An ordinary report does nothing new. A nameless ship's tracker state has four more bytes (`MadeGood`).
+
+## Figures
+
+`IdScorer` counts a ship as *steady* if she is outside the harbor, makes over 2 m/s, and stays within 50 m and 1 m/s of her dead reckoning from 20 s before the outage until 30 s after it.
+These are offline runs of `tessaly` with 4,000 objects on four trackers, down for 60 s, on seeds that were not tuned on.
+
+FIGURES
+
+## What was tried
+
+Each row adds to the one above. They ran on the seeds that were tuned on, with no backlog, so only their order counts.
+
+| | steady ships kept, % | of all ids passed, % |
+| --- | --- | --- |
+| A pair's likelihood against the sum of its rivals', with the filters' velocities | 65 | 0.07 |
+| Two passes of belief propagation, and a model of one turn | 89 | 0.42 |
+| Four passes instead (not kept) | 93 | 0.74 |
+| No verdict on a track under 15 s old | 87 | 0.20 |
+| Mean velocities along both trails | 91 | 0.21 |
+
+- **The old velocity was the weak part.** A filter's was 0.55 m/s off on each axis, since it allows for a turn. The trail knows better, but no takeover keeps it, so the row now has the mean.
+- **More passes only grow more sure.** Where two pairs can be swapped, each pass multiplies the same evidence in again.
+- **Looking every second passed half as many again** as looking every third, at the same odds.
+- **Elimination by the propagated odds hid a real boat** in `MusterTest`: a rival seemed explained by a track that was another's. It now goes by the raw likelihoods. It also hid one once the rivals had been given up, so it ends before they do.
+- **Seeking lone ships too** gave each a second id for some seconds, for nothing.
+- Odds of 50 kept 98.6% with a backlog, and passed 0.26% of all ids. Odds of 1,000 kept 96.7%, and passed 0.08%.
+
+## What is left
+
+- Most ids that pass are those of ships that turned, while another came to their place. [No rule can tell](bugs/id-passes-to-neighbour-after-a-gap.md).
+- Most steady ships that are not kept sail in convoys, 60 m apart.
+- Ships at anchor among others still get new ids, with `formerly`.
+- The model's constants were fitted to the simulator, and have met no real outage.

@@ -1,0 +1,32 @@
+# A sender's backlog after an outage
+
+**The problem.** `faults reboot-all` left 19 to 47% of a run unsaved, though reports may be 30 s old and the cluster soon had time to spare. The Java client resent its backlog first, all at once, to cold nodes.
+The first refusal then gave everything a deadline of 2 s from its first send, which the whole backlog had missed. Meanwhile live reports queued behind it, and were refused too.
+
+Short deadlines are right [in an overload](deadlines.md), where a late save would break the promise of 3 s. After an outage the backlog is late whatever is done.
+
+**The design.** The client calls it an outage when a request has failed and nothing has been answered for 3 s. What it holds from then is a backlog, and so is what is refused within 3 s of the first save, since shards
+come back one by one. A backlog goes oldest first, in two requests of 4,000 rows for each worker, and only while live reports are neither waiting nor refused. Its refusals are tried again until it is 30 s old.
+It is not marked as resent, which would put it ahead of live reports at the worker.
+
+FIGURES
+
+## Where a start goes
+
+With a core for each node, from the processes' start:
+
+| until, s | |
+| --- | --- |
+| 3.0 | The JVM, the settings and TLS |
+| 4.9 | Opening the logs, the vote gate and the elections |
+| 6.2 | Replaying, and asking the other shards |
+| 7.7 | The check of ownership. It took 6 s, so the workers went on without it after their 2 s. Each of its two rounds waits for a cold commit on every shard. |
+| 10 | The first steps, which review every track |
+
+Compilers take 40% of the CPU throughout. Three small things were cut, and not timed singly. Their shares of a profile at the brief's size were:
+
+- Reading the options of all 25 commands: 0.2 s of CPU.
+- Checking a log's unused megabytes for zeros, in a loop that was not compiled yet: 0.6 s.
+- Recording a checkpoint's held commits in history, which now runs beside the replica: 2 s.
+
+**Left to try.** `precompile` never restarts its node, so nothing that reads a checkpoint has a profile. A worker could leave its reviews until it may admit. Fetching the heap's pages takes 1.3 s of CPU in the first three seconds.
