@@ -6,10 +6,18 @@ The first refusal then gave everything a deadline of 2 s from its first send, wh
 Short deadlines are right [in an overload](deadlines.md), where a late save would break the promise of 3 s. After an outage the backlog is late whatever is done.
 
 **The design.** The client calls it an outage when a request has failed and nothing has been answered for 3 s. What it holds from then is a backlog, and so is what is refused within 3 s of the first save, since shards
-come back one by one. A backlog goes oldest first, in two requests of 4,000 rows for each worker, and only while live reports are neither waiting nor refused. Its refusals are tried again until it is 30 s old.
+come back one by one. A backlog goes newest first, in two requests of 4,000 rows for each worker, and only while live reports are neither waiting nor refused. Its refusals are tried again until it is 30 s old.
 It is not marked as resent, which would put it ahead of live reports at the worker.
 
-FIGURES
+`faults reboot-all`, one run each, beside other work. The backlog still went oldest first.
+
+| | unsaved before, % | with the backlog | and the 3 s after the first save | longest stall before and after, s |
+| --- | --- | --- | --- | --- |
+| 20,000 objects, eight cores for all | 23.5 | 3.8 | 0.3 | 8.2, 9.1 |
+| 60,000 objects, eight cores | 46.8, under a profiler | | 4.2, not precompiled | 12.2, 10.0 |
+| 3,000 objects, three cores | 18.7 | 8.3 | | 15.7, 5.3 |
+
+Oldest first was given up for the tracker's sake. In a replay of a minute's outage it left 93.3% of objects live, and 86% of steady ships [their ids](ids-through-an-outage.md). Newest first left 96.5 and 92%.
 
 ## Where a start goes
 

@@ -12,9 +12,17 @@ Sought tracks are ordinary rows, and both sides of an edge see them as ghosts. A
 ## Figures
 
 `IdScorer` counts a ship as *steady* if she is outside the harbor, makes over 2 m/s, and stays within 50 m and 1 m/s of her dead reckoning from 20 s before the outage until 30 s after it.
-These are offline runs of `tessaly` with 4,000 objects on four trackers, down for 60 s, on seeds that were not tuned on.
+These are offline runs of `tessaly` with 3,000 or 4,000 objects on four trackers, down for 60 s, on seeds that were not tuned on.
 
-FIGURES
+| the feeds' last 30 s come | steady ships kept, % | steady ids passed | all ids passed, % |
+| --- | --- | --- | --- |
+| Never, in 0.13.0's way | 0 | 0 of 995 | 0 |
+| Never | 87.6 | 1 of 918 | 0.09 |
+| At once, before live reports | 96.9 | 4 of 2,226 | 0.13 |
+| After live reports, newest first, as the Java client sends them | 92.2 | 2 of 918 | 0.15 |
+| After live reports, oldest first | 86.3 | 5 of 918 | 0.24 |
+
+The aim was 95% kept and 0.1% passed, so it is [not met yet](bugs/steady-ships-lose-ids-in-an-outage.md).
 
 ## What was tried
 

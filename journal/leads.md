@@ -87,7 +87,6 @@ These too have no test yet.
 - In the simulation of 200 nodes at c835ddb8, a backlog after a 9 s stall made a false track of 141 m/s from several objects' plots. Three late plots made it live, and it counted as a double for 14 s. Later commits shifted that seed, and fixed nothing.
 - `new SimulatedCluster(12, 3, 3, 800)`, going by summaries, refuses a report for overload where none may be refused. It did so at 0bbe72dc too.
 - `NarrowLinkTest.soDoLinksThatNarrowToAQuarter` passes on three seeds, but fails with summaries switched off. Two tests of the harbor's names and of closed water also cross their bounds with almost any change to the tracker.
-- The checker's `STREAMS_DIFFER` fired in three runs on narrow links, with elections. It compares `epoch`, which may rightly differ for a held update. That is not proved to be the cause.
 - Real links at 40% of the need saved 30% where 34 is asked, and at 45%, 27 where 38 is. At 55% there were elections and many stalled connections.
 - With the Java client, one pair of takeovers refused 11.8% of the next five seconds against 0.7% before the one deadline. A fix followed, and was not compared with the old build.
 - A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.

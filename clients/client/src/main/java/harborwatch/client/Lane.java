@@ -1,5 +1,6 @@
 package harborwatch.client;
 
+import com.google.common.collect.MinMaxPriorityQueue;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ObservationFormat;
 import java.util.ArrayDeque;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -57,7 +59,11 @@ final class Lane {
     private final Queue<Part> inquiries = new ArrayDeque<>();
 
     private final Queue<Part> fresh = new ArrayDeque<>();
-    private final Queue<Part> backlog = new PriorityQueue<>(Comparator.comparingLong(part -> part.packet().sentAt));
+    /** The newest goes first: it carries new tracks' trails back in time, and the oldest may be too late already. */
+    private final MinMaxPriorityQueue<Part> backlog = MinMaxPriorityQueue.orderedBy(
+                    Comparator.comparingLong((Part part) -> -part.packet().sentAt))
+            .create();
+
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long added;
     private long waitingRows;
@@ -154,8 +160,9 @@ final class Lane {
     /** A backlog's few requests could not get to all of it in a long outage. */
     synchronized List<Part> takeExpired(long now) {
         var parts = new ArrayList<Part>();
-        while (!backlog.isEmpty() && backlog.element().packet().isExpired(now)) {
-            parts.add(backlog.remove());
+        while (!backlog.isEmpty()
+                && Objects.requireNonNull(backlog.peekLast()).packet().isExpired(now)) {
+            parts.add(backlog.removeLast());
         }
         return parts;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.Observations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,32 @@ class LaneTest {
     private static final Outage NO_OUTAGE = new Outage(InstantSource.system());
 
     private final Lane lane = new Lane();
+
+    @Test
+    void aBacklogGoesNewestFirstInFewRequestsAndWaitsWhileLiveReportsAreRefused() {
+        var outage = new Outage(InstantSource.fixed(Instant.ofEpochMilli(10_000)));
+        outage.onFailure(0);
+        outage.onSaved();
+        var lane = new Lane();
+        for (long sentAt : new long[] {2_000, 1_000, 3_000, 10_000}) {
+            lane.add(new Part(
+                    new Packet(new Observations(), sentAt, outage), IntArrayList.wrap(new int[3_000]), 0, 0, false));
+        }
+        lane.onOverload(10_000);
+
+        assertThat(lane.takeBacklogRequest(10_000)).isEmpty();
+        assertThat(lane.takeRequest(10_000, false))
+                .map(part -> part.packet().sentAt)
+                .containsExactly(10_000L);
+        assertThat(lane.takeBacklogRequest(11_000))
+                .map(part -> part.packet().sentAt)
+                .containsExactly(3_000L);
+        assertThat(lane.takeBacklogRequest(11_000))
+                .map(part -> part.packet().sentAt)
+                .containsExactly(2_000L);
+        assertThat(lane.takeBacklogRequest(11_000)).isEmpty();
+        assertThat(lane.takeExpired(61_500)).map(part -> part.packet().sentAt).containsExactly(1_000L);
+    }
 
     @Test
     void keepsEverythingThroughAnOutageAndItsEnd() {
