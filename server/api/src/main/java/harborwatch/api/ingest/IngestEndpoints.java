@@ -216,6 +216,8 @@ public final class IngestEndpoints implements Endpoints {
 
         /** Whether it is shed, and its sender has others shed too. */
         private boolean isInFlood;
+        /** Whether its sender had just given up on others when its turn came. */
+        private boolean followsTimeouts;
 
         private @Nullable Body body;
         private @Nullable Skim firstSkim;
@@ -289,7 +291,8 @@ public final class IngestEndpoints implements Endpoints {
         private CompletableFuture<Verdicts> onTurn(Turn turn) {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
-            boolean mayBeOverdue = lane != Lane.LIVE && !isResent(request) && isResending();
+            followsTimeouts = windows.isResending(Lane.LIVE.of(sender));
+            boolean mayBeOverdue = followsTimeouts && lane != Lane.LIVE && !isResent(request);
             boolean givesWay = mayBeOverdue || (lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender)));
             if (pass != null && !givesWay && !ended.isDone() && !memory.isOverBudget()) {
                 return submit(
@@ -357,11 +360,7 @@ public final class IngestEndpoints implements Endpoints {
         private boolean mayComeAgain() {
             return isResent(request)
                     || asksForThinning(request)
-                    || (!isResending() && windows.mayComeAgain(lane.of(sender), bodyBytes));
-        }
-
-        private boolean isResending() {
-            return windows.isResending(Lane.LIVE.of(sender));
+                    || (!followsTimeouts && windows.mayComeAgain(lane.of(sender), bodyBytes));
         }
 
         private Skim skim() {
