@@ -24,6 +24,9 @@ public final class Intake {
     /** By then gateways have given up and senders are resending old reports, so a refusal would make nothing timely. */
     private static final long OUTAGE_MS = 4_000;
 
+    /** Upkeep goes on as if a step had so many, however few the links can carry. */
+    private static final int LEAST_UPKEEP_ROWS = 50;
+
     private static final long SHED_FOR_MS = 500;
     private static final long PRESSED_FOR_MS = 2_000;
 
@@ -48,6 +51,7 @@ public final class Intake {
 
     private double stepMs = Turn.SHORTEST_STEP_MS;
     private int fullRows;
+    private boolean areLinksFull;
     private long steppedAtMs;
     /** For how long every step has left rows behind. */
     private long backloggedMs;
@@ -129,7 +133,12 @@ public final class Intake {
     public Budget budget() {
         // Upkeep can wait for a queue that is passing, whereas a row that waits is refused.
         boolean putsRowsFirst = isBehind() && !isShort() && pace.owedMs() < MOST_OWED_MS;
-        var budget = Budget.of((long) (pace.workOfRows(stepMs) * (putsRowsFirst ? 1 / 3.0 : Turn.STEP_OVER_ROWS)));
+        double work = pace.workOfRows(stepMs) * (putsRowsFirst ? 1 / 3.0 : Turn.STEP_OVER_ROWS);
+        if (areLinksFull) {
+            // Reviews make rows and ghosts too, and most when tracks starve. So they get only their share of the links.
+            work = Math.min(work, Turn.STEP_OVER_ROWS * Work.REPORT * Math.max(takenRows(), LEAST_UPKEEP_ROWS));
+        }
+        var budget = Budget.of((long) work);
         return shortfall.isNone()
                 ? budget
                 : budget.losingScans(plan().thinning().closed());
@@ -142,6 +151,7 @@ public final class Intake {
     /** Takes the rows for the next step, and those that it is to refuse. */
     public List<Slice> takeStep(Ahead ahead, long nowMs) {
         boolean wasShort = isShort();
+        areLinksFull = ahead.areLinksFull;
         if (ahead.areDisksFull || (!pace.isTakingOver() && isFlooded(nowMs))) {
             shortfall.onLasting(nowMs);
         }
