@@ -46,6 +46,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | fixed |
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
+| [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | unavoidable |
 | [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
@@ -234,6 +235,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
 | [mayday-dropped-by-decoders](mayday-dropped-by-decoders.md) | Some texts that begin with MAYDAY are dropped, or read as a cancellation | fixed |
+| [mayday-fails-behind-a-balanced-address](mayday-fails-behind-a-balanced-address.md) | Behind one address, an officer cannot enter a MAYDAY while a node is frozen or has lost power | fixed |
 | [mayday-put-at-older-position](mayday-put-at-older-position.md) | A MAYDAY is put at the position that arrived last, and not at the newest | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
@@ -265,6 +267,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [old-wild-fix-invents-casualty](old-wild-fix-invents-casualty.md) | Just after one wild fix, a call with no position raises a second alert there, and needs a position to be cancelled | unavoidable |
 | [order-across-a-small-clock-step](order-across-a-small-clock-step.md) | If a clock is put back between a call and its cancellation, so that this is dated first, the alarm may stay | unavoidable |
 | [overboard-alarm-leaves-tracked-swimmer](overboard-alarm-leaves-tracked-swimmer.md) | A swimmer who is tracked and then flagged drifts away from his alarm | fixed |
+| [overtaken-call-of-one-sensor-sounds-again](overtaken-call-of-one-sensor-sounds-again.md) | A call that its own sensor's cancellation overtakes raises a second alert | fixed |
 | [pair-raises-closed-call-again](pair-raises-closed-call-again.md) | The second feed of a redundant pair raises a closed MAYDAY again | fixed |
 | [paused-node-cancels-newer-call](paused-node-cancels-newer-call.md) | A node that wakes from a pause dates a waiting cancellation as new, and ends a later alarm | fixed |
 | [placed-call-marks-far-namesake](placed-call-marks-far-namesake.md) | A call with a position puts a far namesake in distress | fixed |
@@ -367,6 +370,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
 | [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | fixed |
+| [held-heartbeats-outlast-a-revocation](held-heartbeats-outlast-a-revocation.md) | A node whose peers' heartbeats arrive seconds late, while nothing that it sends gets through, can honour a token just after its revocation is confirmed | **open** |
 | [large-change-has-no-body](large-change-has-no-body.md) | The audit log does not say what a change of over 64 KiB changed | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
 | [lost-refresh-ends-session](lost-refresh-ends-session.md) | A person is signed out if the answer to a refresh is lost, and refresh tokens rotate | **open** |
@@ -384,6 +388,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [revocation-confirmed-before-paused-node-notices](revocation-confirmed-before-paused-node-notices.md) | A node that is paused for just under 1.5 s as it is cut off can honour a token for a moment after its revocation is confirmed | fixed |
 | [revocation-lost-by-vouch](revocation-lost-by-vouch.md) | After a vouch for old disks, a revoked token would have worked again even though a node had kept the revocation | fixed |
 | [revocation-on-no-disk](revocation-on-no-disk.md) | If every disk is put back to before a revocation, the token works again | unavoidable |
+| [revocation-waits-behind-a-lost-fetch](revocation-waits-behind-a-lost-fetch.md) | A node honours a confirmed revocation's token while it waits for a peer that has been cut off | fixed |
 | [revoke-by-secret-logs-live-token](revoke-by-secret-logs-live-token.md) | A token that is given in place of its id is written into the audit log | fixed |
 | [revoked-token-after-crash](revoked-token-after-crash.md) | A revoked token worked again after all nodes had crashed, and could issue itself a successor | fixed |
 | [revoked-token-finishes-post](revoked-token-finishes-post.md) | A revoked token saved reports for up to 30 s, on posts that it had begun | fixed |
@@ -421,6 +426,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [audited-request-waits-for-frozen-node](audited-request-waits-for-frozen-node.md) | While a node was frozen, every change and export began 0.3 s late | fixed |
 | [b3-timely-report-refused-as-future](b3-timely-report-refused-as-future.md) | With two nodes up and one wrong clock, a timely report could be refused as `future` | fixed |
 | [b4-no-answer-beside-blocked-link](b4-no-answer-beside-blocked-link.md) | Rarely, a report gets no definite answer within 3 s while one node's links are blocked | fixed |
+| [backlog-refused-after-outage](backlog-refused-after-outage.md) | After an outage, the Java client gave up most of what it had held, and live reports behind it | fixed |
 | [c1-log-waits-for-node-it-has-left](c1-log-waits-for-node-it-has-left.md) | After a disk is lost during a move, a log can wait for a node that it has left | fixed |
 | [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | fixed |
 | [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
@@ -503,6 +509,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b13-late-relay-shows-ship-again](b13-late-relay-shows-ship-again.md) | A relay that repeats old messages under new times could show a ship twice, if some of them were not heard directly | fixed |
 | [b9-echo-plots-on-hidden-track](b9-echo-plots-on-hidden-track.md) | The plots of a long ship's echo are listed on a hidden track, so a read by the ship's track lacks them | fixed |
 | [backlog-leads-named-ship-off](backlog-leads-named-ship-off.md) | After an outage of about a minute, the trails of some named ships ran up to 470 m off their own positions | fixed |
+| [backlog-makes-false-flight-live](backlog-makes-false-flight-live.md) | A backlog's plots of several ships made a false fast track live | fixed |
 | [bearing-joins-a-track-after-takeover](bearing-joins-a-track-after-takeover.md) | After a takeover, the track that lists a bearing or a late position took a boat's plots | fixed |
 | [bearing-makes-track-at-antenna](bearing-makes-track-at-antenna.md) | A report that is only a bearing makes a live track at the antenna | fixed |
 | [berthed-ferry-sails-on](berthed-ferry-sails-on.md) | A ferry that crosses and berths between two fixes is shown under way until the next | fixed |
@@ -530,7 +537,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [early-backlog-leads-named-ship-off](early-backlog-leads-named-ship-off.md) | After an outage of 30 to 40 s, a named ship's track could follow a neighbour's plots, and then jump back | fixed |
 | [emptied-identity-hides-ships-own](emptied-identity-hides-ships-own.md) | Emptying a wrong Identify leaves a ship with no identity | fixed |
 | [end-wears-off-early](end-wears-off-early.md) | A supervisor's end or merge wears off early, by as long as the ship had been silent | fixed |
-| [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby cannot say which ships it lost | **open** |
+| [ended-boat-returns-after-outage](ended-boat-returns-after-outage.md) | After an outage, an ended nameless boat that has turned is shown again while a shard nearby is down | **open** |
 | [ended-echo-returns-after-gap](ended-echo-returns-after-gap.md) | An ended radar echo is back on the screen if the radar misses it for 20 s | fixed |
 | [ended-ship-returns-while-its-owner-is-down](ended-ship-returns-while-its-owner-is-down.md) | A ship on a cell's edge that a supervisor has ended comes back as unconfirmed during a slow takeover | fixed |
 | [ended-ships-return-when-cells-move](ended-ships-return-when-cells-move.md) | Ships that a supervisor had ended came back as unconfirmed tracks when cells moved | fixed |
@@ -562,7 +569,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [harmless-vouch-changes-ids](harmless-vouch-changes-ids.md) | A vouch gives every moving track a new id, though the disks were current | fixed |
 | [hull-split-in-every-scan](hull-split-in-every-scan.md) | A nameless hull under way that every scan splits was shown as two live ships | fixed |
 | [hull-split-in-most-scans](hull-split-in-most-scans.md) | A long hull that most scans split is live twice while it lies at rest or is first seen | **open** |
-| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a ship's id can pass to a neighbour, and most nameless ships in busy waters get new ids | **open** |
+| [id-passes-to-neighbour-after-a-gap](id-passes-to-neighbour-after-a-gap.md) | After an outage or lost scans, a nameless ship's id can pass to a neighbour that has come to her very place | **open** |
 | [id-passes-to-neighbour-in-short-outage](id-passes-to-neighbour-in-short-outage.md) | A neighbour that closed in during an outage of under 30 s got a lost ship's id | fixed |
 | [id-passes-to-neighbour-while-scans-are-lost](id-passes-to-neighbour-while-scans-are-lost.md) | While half or more of a moving crowd's reports are lost, a track can pass to the next ship, and count as a double for up to 16 s | fixed |
 | [lagging-receiver-doubles-aircraft](lagging-receiver-doubles-aircraft.md) | A receiver that lagged behind a hub drew a second aircraft | fixed |
@@ -616,6 +623,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stale-velocity-doubles-a-ship](stale-velocity-doubles-a-ship.md) | A long ship that repeats an old course is live twice, at her antenna and at her echo | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
+| [steady-ships-lose-ids-in-an-outage](steady-ships-lose-ids-in-an-outage.md) | After a minute's outage, about one steady nameless ship in ten still gets a new id | **open** |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
@@ -658,6 +666,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
 | [flood-mark-outlasts-flush](flood-mark-outlasts-flush.md) | On a very busy machine, a sender stays refused after its flush has ended | fixed |
+| [forwarded-reports-late-on-narrow-links](forwarded-reports-late-on-narrow-links.md) | On links with about half of what they need, or less, reports that are sent to any node can be saved 10 to 30 s late | **open** |
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [late-on-separate-machines](late-on-separate-machines.md) | On separate machines, a storm can take accepted reports over 3 s | **open** |
@@ -670,7 +679,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
-| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, or if senders resend refused lines each second, accepted reports still take up to 30 s | **open** |
+| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | If senders resend refused lines each second through a deep shortage of CPU, accepted reports take up to 30 s; without that, a little over 3 s | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
@@ -757,6 +766,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
 | [backup-records-wrong-gaps](backup-records-wrong-gaps.md) | A backup could record a gap that was too narrow, or one that was none | fixed |
 | [brief-slowdown-ends-export](brief-slowdown-ends-export.md) | Two seconds of S3's throttling ended an export | fixed |
+| [checker-compared-a-held-updates-epoch](checker-compared-a-held-updates-epoch.md) | The checker said that two streams differed when one had rightly held an update back | fixed |
 | [clock-corrected-hides-all-observations](clock-corrected-hides-all-observations.md) | After a fast clock was put right, no saved observation could be read | fixed |
 | [cluster-ignores-set-on-resume](cluster-ignores-set-on-resume.md) | `cluster --set` was ignored in silence on a folder that existed | fixed |
 | [console-10-zoomed-playback-drops-ships](console-10-zoomed-playback-drops-ships.md) | Zoomed in, playback drops some ships and misplaces others | fixed |
