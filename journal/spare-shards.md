@@ -4,8 +4,8 @@
 
 **The result** is a miss. Spare shards are built, and are off by default. With them a cluster uses nearly all its cores, but saves only 1,300,000 to 1,500,000 a second, where the aim was 4,000,000.
 
-**Deleted in 0.14.0.** The setting broke the promise of 3 s in both runs that used it, and saved 8% of the CPU at best, against as many ordinary shards. What is left empties the shards of
-nodes that have left. A cluster that was founded with spares uses them as ordinary shards. The rest of this page describes 0.13.0.
+**Deleted in 0.14.0.** The setting broke the promise of 3 s in both runs that used it, and saved 8% of the CPU at best, against as many ordinary shards. The shards of
+nodes that have left are no longer emptied either. A cluster that was founded with spares uses them as ordinary shards. The rest of this page describes 0.13.0.
 
 ## The options
 

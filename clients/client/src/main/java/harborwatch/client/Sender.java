@@ -65,6 +65,7 @@ public final class Sender implements AutoCloseable {
     private final Map<Integer, Advice> told = new ConcurrentHashMap<>();
     private final DistressLane distress = new DistressLane();
     private final Semaphore room = new Semaphore(MAX_UNSETTLED_ROWS);
+    private final LongSupplier awakeMs;
     private final Watchdog watchdog;
     private final Outage outage;
     private final Shedding shedding;
@@ -87,6 +88,7 @@ public final class Sender implements AutoCloseable {
         this.nodes = nodes;
         this.format = format;
         this.clock = clock;
+        awakeMs = silenceClockMs;
         watchdog = new Watchdog(silenceClockMs);
         outage = new Outage(clock);
         shedding = new Shedding(nodes, clock, this::enqueue);
@@ -315,7 +317,7 @@ public final class Sender implements AutoCloseable {
 
     private List<Part> onFailure(Shipment shipment, URI node, String cause, boolean mayHaveArrived) {
         nodes.onFailure(node);
-        nodeFailedAtMs = monotonicMs();
+        nodeFailedAtMs = awakeMs.getAsLong();
         String failure = node + ": " + cause;
         lastFailure = failure;
         return shipment.onUnknownOutcome(failure, mayHaveArrived, clock.millis());
@@ -345,13 +347,14 @@ public final class Sender implements AutoCloseable {
     }
 
     private void refreshRoutesIfDue() {
-        long askedAtMs = monotonicMs();
-        boolean isHurried = askedAtMs - nodeFailedAtMs <= TAKEOVER_MS && routesAnswer.isDone();
-        if (askedAtMs - routesAskedAtMs < ROUTES_INTERVAL_MS && !isHurried) {
+        long nowMs = awakeMs.getAsLong();
+        boolean isHurried = nowMs - nodeFailedAtMs <= TAKEOVER_MS && routesAnswer.isDone();
+        if (nowMs - routesAskedAtMs < ROUTES_INTERVAL_MS && !isHurried) {
             return;
         }
         nodes.probeFailed();
-        routesAskedAtMs = askedAtMs;
+        routesAskedAtMs = nowMs;
+        long askedAtMs = monotonicMs();
         URI node = nodes.choose(null);
         routesAnswer = nodes.sendAsync(() -> nodes.request(node, "/v1/routes").build(), ROUTES_TIMEOUT)
                 .whenComplete((reply, failure) -> {

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -113,6 +114,19 @@ class SenderTest {
         Observations batch = atSecond.stream().toList().getLast();
         assertThat(IntStream.range(0, batch.size()).map(row -> cells.ownerAt(batch.latE7[row], batch.lonE7[row])))
                 .containsOnly(0);
+    }
+
+    /** Its clock stands still, so the usual interval never passes. */
+    @Test
+    void keepsAskingForRoutesJustAfterANodeHasFailed() throws InterruptedException {
+        sender.close();
+        Semaphore asked = tellTime(0);
+        bothNodes(exchange ->
+                reply(exchange, attempts.incrementAndGet() == 1 ? 503 : 200, "{\"saved\":1,\"refused\":[]}"));
+        try (var hurried = new Sender(nodes, Format.BINARY, () -> Instant.ofEpochMilli(START), () -> 0)) {
+            assertThat(hurried.send(packet(1)).join().saved()).isOne();
+            assertThat(asked.tryAcquire(6, 50, TimeUnit.SECONDS)).isTrue();
+        }
     }
 
     /** Whoever has a removed node's key can still answer at its address. */
