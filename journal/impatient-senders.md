@@ -29,17 +29,19 @@ The tracker and the gateway became cheaper between the builds, so only the order
 | | and no usual rates for a backlog, on a slower machine | 4.9; 14.6 in its worst 5 s | 8,300 | 11,449 |
 | | and nothing over 1.4 s old, with the yardstick mended | 3.3 | 21,200 | 3,144 |
 | | and a successor halves its times while gateways shed | **3.1** | 26,400 | 1,395 |
+| | the same, with another seed; void, since the load ran 1.2 s late | **6.7** | 18,700 | 5,545 |
 | The same; 50% | before; void, since the load ran 1.3 s late | 14.1 | 13,900 | 14,740 |
 | | no backlog and no 429; void alike | 7.3 | 7,000 | 19,268 |
 | | and no usual rates, with no skim at all | 4.5 | 11,100 | 15,694 |
 | 3; all | nothing over 1.4 s old | 3.5 | 100,400 | 7,224 |
 | | and a successor halves its times while gateways shed | **2.8** | 102,500 | 3,299 |
+| 2; all | the last; 10,885 attempts found no file in time | **9.0** | 12,200 | 77,376 |
 | 2; 50%, with `--insist` | with no usual rates | **29.6** | 37,400 | 33,675 |
 
-So the collapse is gone, but the promise of 3 s is only just kept or missed around a kill, and [wholly if senders insist](bugs/resends-are-late-in-a-deep-shortage.md).
+So the promise of 3 s was kept in one run on three cores, and in none on two. The whole storm on two cores still collapses after the kill: it saved under 1,000 a second for 10 s. And the promise is missed [wholly if senders insist](bugs/resends-are-late-in-a-deep-shortage.md).
 
 **85% of the best rate is not shown.** On three cores the two halves of the flush saved 63,000 and 90,000 a second in one run, and 113,000 and 221,000 in the last. The best rate was not measured, and is at least that.
-The takeover, the compilers and 3,500 requests a second have the rest. In the 5 s after the flush, 1.2 and 0.07% were refused, at a p99 of 0.36 and 0.19 s, and then nothing. On two cores it was 19 and 9%, and then 1.4 and 0.
+The takeover, the compilers and 3,500 requests a second have the rest. In the 5 s after the flush, 1.2 and 0.07% were refused, at a p99 of 0.36 and 0.19 s, and then nothing. On two cores, at 35%, it was 19, 9 and 30%, and then 1.4, 0 and 0.
 
 ## Needless refusals
 
