@@ -56,4 +56,4 @@ With the snapshots for plots too, `tracker.SideBySide` against 0.13.0 gave 0.76 
 The profile is flat. Before the reports' own path was made cheaper, a calm coast spent 16% on reviews, of which no rule took over 1.5%; 6% on the census; 5% on ghosts; and 4% on strays.
 Ghosts with no tracker state might gain 2%, and need a new format. A flat store of strays might gain 2%. Neither was built, and no rule was deleted.
 
-[An attempt at a cheaper takeover](judging-less.takeover.patch) is kept as a patch. It was neither tested nor timed.
+A cheaper takeover and fewer tracker states came [later](tracker-lighter-paths.md).

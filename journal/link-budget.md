@@ -63,7 +63,7 @@ In the simulation, a quarter of the need saves 25 to 30% at a p99 of 1.7 to 2.6 
 - In the run at 55%, a node had been called slow at its cold start, and was handed a worker back during the shortage. Connections then crawled 14 times in 15 s, and a leader resigned. It was not traced.
 - What the marks cost on wide links was not measured.
 - Each log still has its own `SendWindow`, with at least 16 kB under way. The link's window could replace them, which would also shorten the queue on links of under 1 Mbit/s.
-- Starved tracks change without any report, so a record with no rows can have 60 kB. Below about a fifth of the need, that alone fills a link.
+- Starved tracks change without any report, so a record with no rows can have 60 kB. Below about a fifth of the need, that alone filled a link. While links are full, a step's upkeep is now held to the rows that it takes; see [the tracker's lighter paths](tracker-lighter-paths.md#narrow-links).
 - At a quarter of the need, a report that is redirected twice can outlast its gateway's 4 s. It gets 503, and is saved late when it is sent again. That was under 1% on those seeds, but not by much.
 - Dropped ghosts make doubles near an edge more likely.
 - A node with no copy of a shard fetches its commits as replies, which get the small share. Narrow links were run only with three nodes.

@@ -16,7 +16,7 @@ Every rule finds tracks by id, by identity or by place, so three look-ups first 
 next 8 s. Casualties, corrected tracks and those that could be anywhere are read at once. The table is not copied: only this tracker's own rows change it, so an unread row stays as it is.
 
 The rest are read between steps, 2,000 at a time, while no reports wait. A worker with no spare time reads them in its steps from the third second to the eighth. Reviews wait for the first spare time, or a second.
-Since 0.14.0 they are read within steps, as [the budget](step-budget.md) allows.
+Since 0.14.0 they are read within steps, as [the budget](step-budget.md) allows, and [a flush has up to 40,000 read at once](tracker-lighter-paths.md#a-takeover-amid-a-flush).
 After an outage all tracks are judged before the first report, so all are read first. So they are after a failed step, or a report would be blamed for a faulty row that it had woken.
 
 | step, for 850,000 tracks in one thread of a busy Xeon | longest step, ms |
