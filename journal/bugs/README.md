@@ -725,6 +725,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [listed-identity-never-matches](listed-identity-never-matches.md) | A watch list or exception saves an identity that can never match | fixed |
 | [listed-ship-escapes-by-new-mmsi](listed-ship-escapes-by-new-mmsi.md) | A listed ship ends its own alert by changing its MMSI | fixed |
 | [many-ended-ways-wait-in-memory](many-ended-ways-wait-in-memory.md) | If thousands of tracks end in one step while they wait for the rules, and the worker fails in the next few, some raise no alert | fixed |
+| [meeting-ended-by-one-wild-speed](meeting-ended-by-one-wild-speed.md) | One wild speed ended a `meet` alert, which was then raised again | fixed |
 | [misspelt-zone-key-saved-in-silence](misspelt-zone-key-saved-in-silence.md) | A zone with `rule` for `rules` was saved without a word, and raised nothing | fixed |
 | [old-list-cannot-be-changed](old-list-cannot-be-changed.md) | After an upgrade, a watch list with old typing slips can no longer be changed | fixed |
 | [passage-before-a-zone-was-put-raises](passage-before-a-zone-was-put-raises.md) | A ship that passed a place between two reports is called by a zone that was put after it had left | fixed |

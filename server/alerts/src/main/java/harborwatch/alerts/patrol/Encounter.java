@@ -116,7 +116,7 @@ record Encounter(
     /** An alert that is raised is not ended by what a swing of velocity can explain. */
     private Truth judgeStraight(Rule rule, Rulebook book, boolean isRaised) {
         double swingMps = isRaised ? one.swingMps + other.swingMps : 0;
-        Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book, swingMps) : meets(rule, swingMps);
+        Truth truth = rule.on() == Cause.COLLISION ? collides(rule, book, swingMps) : meets(rule, isRaised);
         if (truth == Truth.NO || rule.on() == Cause.MEET) {
             return truth != Truth.NO && areLevelWithin(0, 0) ? truth : Truth.NO;
         }
@@ -206,10 +206,11 @@ record Encounter(
                 DEFAULT_CPA_M + lengthM / 2 + Math.min(one.speedMps(), other.speedMps()) * SEA_ROOM_S);
     }
 
-    private Truth meets(Rule rule, double swingMps) {
+    /** A few rough plots can give a ship at rest any speed, so only one that lasts ends an alert. */
+    private Truth meets(Rule rule, boolean isRaised) {
         double beyondM = rangeM - rule.limit(Limit.WITHIN_M, DEFAULT_WITHIN_M);
         double excessMps = Math.max(one.speedMps(), other.speedMps()) - rule.limit(Limit.UNDER_MPS, MEETING_MPS);
-        if (beyondM > one.marginM() + other.marginM() || excessMps > 1 + swingMps) {
+        if (beyondM > one.marginM() + other.marginM() || (excessMps > 1 && !isRaised)) {
             return Truth.NO;
         }
         return excessMps >= 0 ? Truth.DOUBTFUL : beyondM > 0 ? Truth.AT_THE_EDGE : Truth.YES;

@@ -222,6 +222,16 @@ final class EvidenceTest {
     }
 
     @Test
+    void oneWildSpeedDoesNotEndAMeetingButALastingOneDoes() {
+        order(Cause.MEET, Map.of(Limit.AFTER_S, 5.0));
+        lookout.track();
+        lookout.runUntil(60, 2, second -> ship.eastMps = second == 30 ? 8 : 0);
+        assertAlerts(1, 1);
+        lookout.runUntil(100, 2, _ -> ship.eastMps = 3);
+        assertAlerts(1, 0);
+    }
+
+    @Test
     void oneWildSpeedDoesNotMakeAVesselAnAircraft() {
         Rule any = rule(Cause.ENTER, Schedule.ALWAYS, Map.of());
         var ofVessels = new Rule(
