@@ -91,3 +91,7 @@ These too have no test yet.
 - With the Java client, one pair of takeovers refused 11.8% of the next five seconds against 0.7% before the one deadline. A fix followed, and was not compared with the old build.
 - A calm cluster's p99 to a screen rose from 73 to 125 ms in one pair, partly because frames now have a budget.
 - The container's image has never been built.
+- With six nodes on three cores, the return of a killed site made 1 to 2.5% of a run's reports over 3 s late, in two runs of two. In one, three nodes were called slow in turn, and handed their workers to the two that were still warming up.
+- With three nodes and the audit on three cores, the cluster took two minutes to be timely after all nodes were killed. Meanwhile a raft was live twice for 10 s, a playback lacked a track, and a shelving was lost.
+- The audit calls a shelving "not shown" if the alert became graver in the same record, and a 409 groundless if the alert had been merged into one of another kind.
+- A ship at rest with a transponder and no echo, 40 m from a masked road, was drawn 400 m along it by the cars' plots, as unconfirmed.
