@@ -18,6 +18,7 @@ It is not marked as resent, which would put it ahead of live reports at the work
 | 3,000 objects, three cores | 18.7 | 8.3 | | 15.7, 5.3 |
 
 Oldest first was given up for the tracker's sake. In a replay of a minute's outage it left 93.3% of objects live, and 86% of steady ships [their ids](ids-through-an-outage.md). Newest first left 96.5 and 92%.
+With it, one precompiled run of 60,000 objects stalled for 7.7 s, and left 6.0% unsaved.
 
 ## Where a start goes
 

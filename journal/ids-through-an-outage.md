@@ -20,8 +20,10 @@ These are offline runs of `tessaly` with 3,000 or 4,000 objects on four trackers
 | Never | 87.6 | 1 of 918 | 0.09 |
 | At once, before live reports | 96.9 | 4 of 2,226 | 0.13 |
 | After live reports, newest first, as the Java client sends them | 92.2 | 2 of 918 | 0.15 |
+| The same, on six more seeds | 95.7 | 5 of 1,799 | 0.14 |
 | After live reports, oldest first | 86.3 | 5 of 918 | 0.24 |
 
+On real processes with 10,000 objects, `faults minute-without-majority` kept 872 of 973 and passed one, in an outage of 67 s. With the oldest first it kept 857 of 972.
 The aim was 95% kept and 0.1% passed, so it is [not met yet](bugs/steady-ships-lose-ids-in-an-outage.md).
 
 ## What was tried
@@ -41,11 +43,12 @@ Each row adds to the one above. They ran on the seeds that were tuned on, with n
 - **Looking every second passed half as many again** as looking every third, at the same odds.
 - **Elimination by the propagated odds hid a real boat** in `MusterTest`: a rival seemed explained by a track that was another's. It now goes by the raw likelihoods. It also hid one once the rivals had been given up, so it ends before they do.
 - **Seeking lone ships too** gave each a second id for some seconds, for nothing.
+- Asking also for odds of 30 after the first pass, which are exact for a swap, spared none of five steady ships that passed. It was not kept.
 - Odds of 50 kept 98.6% with a backlog, and passed 0.26% of all ids. Odds of 1,000 kept 96.7%, and passed 0.08%.
 
 ## What is left
 
 - Most ids that pass are those of ships that turned, while another came to their place. [No rule can tell](bugs/id-passes-to-neighbour-after-a-gap.md).
-- Most steady ships that are not kept sail in convoys, 60 m apart.
+- Many of the steady ships that are not kept seem to sail in convoys, 60 m apart.
 - Ships at anchor among others still get new ids, with `formerly`.
 - The model's constants were fitted to the simulator, and have met no real outage.

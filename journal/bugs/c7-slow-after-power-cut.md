@@ -30,3 +30,5 @@ In `faults reboot-all --objects 3000` on three cores, all nodes were ready after
 With no rehearsal at all it was 13.7 and 15.0 s.
 
 **Why it is open.** Three fifths of the stall is the start of a JVM, and the last 2.5 s are the first request on cold code. No timer is left to shorten.
+
+**In 0.14.0** the picture at the brief's size stood still for 7.7 s on eight cores, and the nodes were ready after 8.9 s. [The backlog is now saved](../backlog-after-an-outage.md), and that entry says where the time goes.
