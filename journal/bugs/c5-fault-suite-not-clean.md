@@ -22,8 +22,9 @@ That was [the checker's fault](checker-counted-outage-as-a-double.md).
 The last run of 0.13.0's default suite, three cases at a time on a machine with no other work, passed 24 and failed six, of which none was traced. `reboot-all` and `empty-disk-peer-down` had an object live twice for over 10 s.
 `narrow-links` saved too little, and `amid-moves`, `lossy-links` and `two-of-five` refused 16, 7.5 and 7.5%. `clock-ahead` was cut off, and `clock-behind` did not run.
 
-In 0.14.0, part of the suite was run, scaled down. `amid-moves`, `two-of-five`, `lossy-links`, `narrow-links` and `empty-disk-peer-down` then passed. Three cases still show an object live twice:
+In 0.14.0, part of the suite was run, scaled down. `amid-moves`, `two-of-five`, `lossy-links`, `narrow-links` and `empty-disk-peer-down` then passed. Four cases still show an object live twice:
 
 - `reboot-all` at the brief's size had one and three spells of 11 to 13 s. Each began within 3 s of the kill, and so includes up to 5 s of a frozen picture, which the checker still scores.
 - `shard-lost-unseen` had ten. In the five that were listed, a track had had no report for 19 s or more, as a stopped shard's have not. Its streams agreed.
 - `minute-without-majority` had up to two. Two were aircraft from before the kill. One was a named ship after it, for 17 s, whose older track lay 1 km off. That is not traced.
+- `vouch-after-power-cut` had one of 11 s, of an aircraft, from second 14 of a run that was cut at 20. That is not traced.
