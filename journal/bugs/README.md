@@ -679,7 +679,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
-| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | If senders resend refused lines each second through a deep shortage of CPU, accepted reports take up to 30 s; without that, a little over 3 s | **open** |
+| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
