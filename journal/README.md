@@ -12,6 +12,12 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 
 | entry | question | answer, and gain | stands? |
 | --- | --- | --- | --- |
+| [backlog-after-an-outage](backlog-after-an-outage.md) | What does a sender do with its backlog after an outage? | Sends it after live reports, and does not give it up | Yes |
+| [cost-of-a-record](cost-of-a-record.md) | What does one record cost, whatever its size? | Wake-ups and writes. About a sixth was taken off | Yes; its aim was missed |
+| [cost-of-a-request](cost-of-a-request.md) | What do a request and a line of JSON cost? | One pass over a line, and fewer steps for each request | Yes; its aim was missed |
+| [heirs-and-the-flush](heirs-and-the-flush.md) | Why does a lost site refuse reports in a flush? | Uneven heirs, a second takeover, a growing heap and slow successors | In part |
+| [ids-through-an-outage](ids-through-an-outage.md) | How does a nameless ship keep its id through an outage? | Old and new tracks are matched jointly | Yes; its aim was missed |
+| [impatient-senders](impatient-senders.md) | Why are accepted reports late in a deep shortage? | Their earlier attempts had timed out, so such senders' old bodies are refused | In part |
 | [main-job](main-job.md) | What is made fast? | The p99 to a client, then CPU | Yes |
 | [first-version](first-version.md) | What is the baseline? | Commit ed44447 | Yes |
 | [simulator](simulator.md) | How is traffic made fair and awkward? | Objects keep clear, and sensors have quirks | Yes |
@@ -23,6 +29,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [cost-of-0.11.0](cost-of-0.11.0.md) | Is it cheaper than 0.9.0? | No: 1.27 times the CPU at 400,000 a second, and 1.09 at the brief's load | Yes |
 | [figures-to-0.4.0](figures-to-0.4.0.md), [figures-of-0.5.0](figures-of-0.5.0.md) | How did earlier releases do? | Their manuals' figures | As history |
 | [studies-of-0.5.0](studies-of-0.5.0.md) | How far are the hardware's limits? | 5.7 µs against a floor of 0.6 | Yes |
+| [tracker-lighter-paths](tracker-lighter-paths.md) | Can an ordinary plot skip most rules? | That gained 2%. Young tracks and takeovers became cheaper | In part |
+| [upkeep-by-events](upkeep-by-events.md) | Can the tracker's upkeep follow events, and which rules can go? | A new coast judges less, and 11 of 287 rules were idle | In part |
 | [yardstick](yardstick.md) | How is each change measured? | One command for the main job, and budgets of counted work in CI | Yes |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go? | Phases, shares of the cores and CPU by stage, against the limit | Yes |
 | [cost-of-0.14.0](cost-of-0.14.0.md) | What did the fixes of 0.14.0 cost? | At most about 2% | Yes |

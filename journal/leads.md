@@ -84,7 +84,8 @@ These were seen, and have no test yet.
 
 These too have no test yet.
 
-- In the simulation of 200 nodes at c835ddb8, a backlog after a 9 s stall made a false track of 141 m/s from several objects' plots. Three late plots made it live, and it counted as a double for 14 s. Later commits shifted that seed, and fixed nothing.
+- In 400 small coasts with no aircraft and one stall each, eight false fast tracks were live, for up to 13 s. Six began in the first 11 s of the coast, when a radar's strays say too little of chance.
+- `RandomOrdersTest`'s radar was once wrongly shifted by about 1,500 m, probably since its ships lie evenly spaced. A track then stayed 130 m off its ship.
 - `new SimulatedCluster(12, 3, 3, 800)`, going by summaries, refuses a report for overload where none may be refused. It did so at 0bbe72dc too.
 - `NarrowLinkTest.soDoLinksThatNarrowToAQuarter` passes on three seeds, but fails with summaries switched off. Two tests of the harbor's names and of closed water also cross their bounds with almost any change to the tracker.
 - Real links at 40% of the need saved 30% where 34 is asked, and at 45%, 27 where 38 is. At 55% there were elections and many stalled connections.
@@ -95,3 +96,8 @@ These too have no test yet.
 - With three nodes and the audit on three cores, the cluster took two minutes to be timely after all nodes were killed. Meanwhile a raft was live twice for 10 s, a playback lacked a track, and a shelving was lost.
 - The audit calls a shelving "not shown" if the alert became graver in the same record, and a 409 groundless if the alert had been merged into one of another kind.
 - A ship at rest with a transponder and no echo, 40 m from a masked road, was drawn 400 m along it by the cars' plots, as unconfirmed.
+- At 75c2e413, in seed 8 of `PlantedEventsTest`, a resting ship's error jumped from 1.4 to 10 m, and its speed read 8.3 m/s for one update. The rule `meet` now outlasts that, but the jump is not traced.
+- With its default seed and 10,000 objects, `faults` shows aircraft 5463 twice from second 14, with no fault. `reboot-all` at 60,000 objects, `vouch-after-power-cut` and `shard-lost-unseen` also failed on long doubles, which are not traced.
+- An audit of 7b79ebef saw a sensor's true silence alerted 0.7 s early.
+- `keepsEveryPromiseWhenStandbysGoBySummaries` once refused a report for overload. That went away with other changes, and was not traced.
+- Since ids outlast an outage, the scenario `outage` switches ids 51 times an hour, for 43.
