@@ -7,3 +7,6 @@
 
 A former shape takes three times the room of its compressed JSON, and stayed until its own zone was next put. On a real node, 24 zones of 90,000 vertices were each redrawn once. The 34th zone was then refused, where about 100 fit.
 After a put that leaves less than a quarter of the room, `FormerShapeTrimmer` now takes the oldest from the other zones. That gives those zones a new `ETag`.
+
+`FullClusterTest` later had a put refused on a busy machine, with four senders that redrew 50,000 zones. The likely cause was read from the code, and not reproduced: trimming ran after the reply, and went by an index that could lag.
+It now waits for the index. A put that is refused for room waits for the trimming, and is tried once more (`EditionsTest.aPutThatFindsNoRoomWaitsForThat`).

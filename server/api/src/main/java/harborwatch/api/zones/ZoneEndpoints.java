@@ -62,7 +62,7 @@ public final class ZoneEndpoints implements Endpoints {
         this.registry = registry;
         this.editions = editions;
         this.desk = desk;
-        trimmer = new FormerShapeTrimmer(registry, () -> editions.get().book());
+        trimmer = new FormerShapeTrimmer(registry, editions::newestBook);
     }
 
     public static Optional<String> nameOf(Registry registry, String zone) {
@@ -160,10 +160,7 @@ public final class ZoneEndpoints implements Endpoints {
                                 request,
                                 CompletableFuture.allOf()
                                         .thenCompose(_ -> write(request, checked.puts, Set.of()))
-                                        .whenComplete((_, _) -> allowance.onDecided(checked.puts.keySet()))
-                                        .whenComplete((_, _) -> {
-                                            var _ = trimmer.trim();
-                                        }),
+                                        .whenComplete((_, _) -> allowance.onDecided(checked.puts.keySet())),
                                 _ -> Replies.json(request, new Saved(checked.puts.size(), checked.unknownKeys)))));
     }
 
@@ -189,8 +186,7 @@ public final class ZoneEndpoints implements Endpoints {
                 Routes.caller(request).id(),
                 puts.keySet(),
                 removals);
-        return condition
-                .update(registry, Tables.ORDERS, puts, removals)
+        return trimmer.write(puts, rows -> condition.update(registry, Tables.ORDERS, rows, removals))
                 .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
     }
 }

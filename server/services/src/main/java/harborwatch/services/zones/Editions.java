@@ -88,9 +88,11 @@ public final class Editions implements Supplier<Edition> {
         long chars = Table.copyOf(puts).chars();
         long room = Registry.MAX_CHARS_OF_ORDERS
                 - Table.copyOf(state.get().table(Tables.ORDERS)).chars();
-        return chars <= Math.min(room, MOST_CHARS_OF_A_PUT)
-                ? puts
-                : Maps.toMap(puts.keySet(), key -> Shelf.withoutFormerShapes(key, requireNonNull(puts.get(key))));
+        return chars <= Math.min(room, MOST_CHARS_OF_A_PUT) ? puts : withoutFormerShapes(puts);
+    }
+
+    static Map<String, String> withoutFormerShapes(Map<String, String> puts) {
+        return Maps.toMap(puts.keySet(), key -> Shelf.withoutFormerShapes(key, requireNonNull(puts.get(key))));
     }
 
     /** Throws if some stored values would surely put more rules over one place than can judge there. */
@@ -114,7 +116,13 @@ public final class Editions implements Supplier<Edition> {
         return state.get().version();
     }
 
-    private void catchUp() {
+    /** Waits until all that this node knows of is indexed. */
+    public Rulebook newestBook() {
+        catchUp();
+        return get().book();
+    }
+
+    private synchronized void catchUp() {
         ClusterState now = state.get();
         Map<String, String> stored = now.table(Tables.ORDERS);
         Table table = stored.isEmpty() ? Table.EMPTY : Table.copyOf(stored);

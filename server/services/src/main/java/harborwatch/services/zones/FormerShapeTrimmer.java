@@ -1,7 +1,9 @@
 package harborwatch.services.zones;
 
+import com.google.common.base.Throwables;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
+import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Registry.Expected;
 import harborwatch.control.registry.Table;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +38,22 @@ public final class FormerShapeTrimmer {
         this.book = book;
     }
 
-    /** Call it after each put. It does not fail, since the next call tries again. */
-    public CompletableFuture<Void> trim() {
+    /** Trimming follows each write, and may lag. So a write that finds no room waits for it, and is tried once more. */
+    public CompletableFuture<Void> write(
+            Map<String, String> puts, Function<Map<String, String>, CompletableFuture<Void>> update) {
+        return update.apply(puts)
+                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof Refusal && isRoomShort()
+                        ? registry.sync()
+                                .thenCompose(_ -> trim())
+                                .thenComposeAsync(_ -> update.apply(Editions.withoutFormerShapes(puts)))
+                        : CompletableFuture.failedFuture(failure))
+                .whenComplete((_, _) -> {
+                    var _ = trim();
+                });
+    }
+
+    /** It does not fail, since the next call tries again. */
+    CompletableFuture<Void> trim() {
         return !isRoomShort()
                 ? CompletableFuture.allOf()
                 : CompletableFuture.runAsync(this::trimOldest, Thread::startVirtualThread)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.alerts.rules.Order.Zone;
 import harborwatch.alerts.rules.Rulebook;
 import harborwatch.alerts.rules.ZoneHistory.FormerShape;
+import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
 import harborwatch.control.registry.Table;
 import harborwatch.control.registry.Tables;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,25 @@ final class EditionsTest {
         assertThat(older.history()).isEqualTo(before.history().withoutShapes());
         assertThat(older.rules()).isEqualTo(before.rules());
         assertThat(registry.table(Tables.ORDERS).get("zone/newer")).isSameAs(rows.get("zone/newer"));
+    }
+
+    @Test
+    void aPutThatFindsNoRoomWaitsForThat() {
+        var registry = new FakeNode();
+        String redrawn = pack(600, "", pack(500, "", null));
+        int free = Registry.MAX_CHARS_OF_ORDERS - 1000;
+        registry.update(Tables.ORDERS, Map.of(KEY, redrawn, "list/full", "x".repeat(free)), Set.of())
+                .join();
+        var trimmer = new FormerShapeTrimmer(registry, () -> new Rulebook(List.of(zoneOf(redrawn)), Names.NONE));
+
+        trimmer.write(
+                        Map.of("zone/new", pack(700, "", null)),
+                        puts -> redrawn.equals(registry.table(Tables.ORDERS).get(KEY))
+                                ? CompletableFuture.failedFuture(new Refusal("there is no room"))
+                                : registry.update(Tables.ORDERS, puts, Set.of()))
+                .join();
+
+        assertThat(registry.table(Tables.ORDERS)).containsKeys(KEY, "zone/new");
     }
 
     @Test
