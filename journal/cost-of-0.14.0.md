@@ -39,3 +39,26 @@ The void run's load was late. 0.13.0's first storm was the best of all six, and 
 At 400,000 a second they took 0.87 and 0.91 of the CPU. The worst seconds of the redesigned storm were always its first ten. The national service refused less, but its screens waited longer at worst.
 
 One run each on a 32-core Xeon, with a precompiled build: `faults whole-brief` passed with nothing unsaved and a worst 10 s p99 of 377 ms. `faults reboot-all --objects 3000` passed on twelve cores, with a stall of 4.7 s and 5% unsaved.
+
+## After the second redesigns
+
+This is the same method at 7848443e, on a quieter EPYC. It has the planned heirs, the fixed heap, cheaper takeovers, JSON and records, and a new coast that judges less.
+A star marks a run in which the host withheld over 60 CPU seconds. No run lost or doubled a report.
+
+| | 0.13.0 | 7848443e |
+| --- | --- | --- |
+| Storm: worst 10 s p99, ms | 3,887, 1,247, 4,063 | 695, 507, 535 |
+| Storm: p99 of the first 10 s | 3,887, 1,247, 4,063 | 349, 184, 105 |
+| Storm: p99 of seconds 60 to 70, with the flush and the kill | 299, 407, 493 | 663, 453, 473 |
+| Storm: refused, % | 0.11, 0, 0.14 | 0, 0, 0 |
+| Storm: observations a CPU second, with the start | 32,337, 35,552, 31,957 | 37,529, 39,318, 40,611 |
+| 400,000 a second: µs an observation | 8.72, 10.30, 8.66 | 8.25, 8.06, 7.14 |
+| 400,000 a second: p99 to a screen, ms | 83, 88, 81 | 103, 102, 93 |
+| National: refused from second 35 on, % | 37.4*, 20.7*, 23.4 | 0, 1.15*, 0 |
+| National: µs an observation | 33.7*, 24.9*, 23.8 | 13.8, 15.8*, 14.0 |
+| National: worst 10 s p99 to a screen, ms | 4,319*, 2,463*, 2,367 | 1,967, 2,271*, 1,591 |
+| National, the first 10 s: refused, % | 41, 29, 36 | 36, 39, 15 |
+| National, the first 10 s: p99, ms | 2,831, 2,415, 1,903 | 7,615, 5,375, 3,599 |
+
+The storm does 1.1 to 1.3 times the work for the CPU, and the national service 1.6 to 1.7 times in the two pairs that compare. It has no zones here, and its site does not return.
+**Three things are no better, or worse:** the storm's kill, a calm screen's wait, and the national service's first 10 s, whose p99 is over 3 s. None of them is traced.

@@ -162,8 +162,10 @@ class SteadyReportsTest {
         var before = desk.liveRows().stream().map(rows::id).toList();
 
         desk.failOver(95_000);
-        desk.play(40, 110, traffic);
+        desk.play(40, 60, traffic);
 
+        assertThat(desk.liveRows()).hasSize(10).noneMatch(row -> before.contains(rows.id(row)));
+        desk.play(60, 110, traffic);
         assertThat(desk.liveRows()).hasSize(10).noneMatch(row -> before.contains(rows.id(row)));
     }
 
