@@ -34,6 +34,11 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [yardstick](yardstick.md) | How is each change measured? | One command for the main job, and budgets of counted work in CI | Yes |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the main job's time go? | Phases, shares of the cores and CPU by stage, against the limit | Yes |
 | [cost-of-0.14.0](cost-of-0.14.0.md) | What did the fixes of 0.14.0 cost? | At most about 2% | Yes |
+| [figures-of-0.13.0](figures-of-0.13.0.md) | What did the manual report for 0.13.0? | Its figures, as they stood | Yes |
+| [promises-of-0.14.0](promises-of-0.14.0.md) | Does 0.14.0 keep its promises? | All but the fourth, in every valid run; the fault suite passed 15 cases of 38 | Yes |
+| [twelve-machines](twelve-machines.md) | Do twelve machines carry 4,000,000 a second through a power cut? | No: 750,000 with their screens, and with some long doubles | Yes |
+| [second-redesigns-under-trial](second-redesigns-under-trial.md) | Do the later redesigns of 0.14.0 hold beside 0.13.0? | Yes, after three fixes | Yes |
+| [late-in-a-cold-overload](late-in-a-cold-overload.md) | Why were a new national cluster's first seconds late? | Mostly the load, which started late; also resends, which got their time anew | Yes |
 
 ## Logs, commits and the cluster
 
@@ -71,6 +76,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [serving-without-the-controller](serving-without-the-controller.md) | What goes on without the controller? | All but changes. A lease from most nodes stands in for it | Yes |
 | [joint-consensus](joint-consensus.md) | How do a log's members change? | Through two majorities at once, so no step depends on one site | Yes |
 | [link-budget](link-budget.md) | What is sent when a link is too narrow? | One budget for all traffic, with the logs first | Yes |
+| [formats-by-release](formats-by-release.md) | What did 0.13.0 and 0.14.0 add to the formats? | A list for each | Yes |
 
 ## Speed outside the tracker
 
@@ -185,3 +191,4 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [tracker-lane](tracker-lane.md) | How is the ordinary plot made cheaper? | Flat snapshots of each moment, and one updater for all plots | Yes; its aims were missed |
 | [step-budget](step-budget.md) | How does a worker limit its tracker? | By one budget of counted work for a step | Yes |
 | [judging-less](judging-less.md) | Which judging can wait on a new coast? | Most trials of hulls, searches for fast objects and tests of radars | Yes |
+| [doubles-of-0.14.0](doubles-of-0.14.0.md) | Which long doubles are left? | None in nine storms, and about two in each run of `real-coast` | Yes |

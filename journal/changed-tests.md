@@ -145,3 +145,15 @@ Three tests asked for an alarm to end where it now stays.
 - `AlertDeskTest.aCallFindsATrackByWhatItSendsThoughASupervisorHasRenamedOrRemovedIt` had the supervisor's identity cancel the ship's own call. That is now [`ambiguous`](bugs/wrong-identify-loses-call-for-good.md), and her own ends it.
 - `AlarmLifeTest.aShipCancelsACallThatWasRepeatedWithAWrongPlace` had her end a call 9 km off. That one [now stays](bugs/namesake-within-12-km-ends-reported-distress.md), and one 3 km off ends.
 - `LastingCorrectionsTest.anIdentifiedShipCallsAndCancelsUnderEitherIdentity` had a ship call under one of her two identities and cancel under the other. The alarm now stays until she cancels under the one that called.
+
+## A browser's mark
+
+`people.test.ts` clears all cookies so that the provider forgets a person, and relied on an open tab to put the browser's mark back before the next sign-in. Once, a token outlived the sign-out.
+On two cores that tab was busy for about 7 s, and in one run of two the next sign-in got a new mark, and so counted as another browser. The test now waits for the mark, and its assertions are unchanged.
+A second reader found it as strict. The manual now says that clearing cookies can leave a session out.
+
+## A reader beside a client that stops
+
+On two cores, `PictureEndpointsTest.whenTooMuchIsUnreadTheClientThatStoppedIsCutAndAReaderCarriesOn` once saw its view end within 0.2 s. On one core that happened in 3 runs of 60.
+We first blamed the view's own size. A second reader found the likelier cause: the two clients share a token, which is rightly refused a new view once it holds half of the budget.
+The view now opens first, which that reader found as strict, and 60 runs of 60 passed.

@@ -50,7 +50,7 @@ So they cost no CPU that shows, and reports that were refused now wait.
 
 ## Against 0.12.0
 
-caf51119 and e28bb7c7 ran alternately under `cpu.py`, as [the manual](../docs/performance.md#latency-and-cpu) describes. The run with officers was alone, and the other two were side by side.
+caf51119 and e28bb7c7 ran alternately under `cpu.py`, as [its figures](figures-of-0.13.0.md#latency-and-cpu) describe. The run with officers was alone, and the other two were side by side.
 In 0.12.0's first runs the cores waited 189 s for their host, against at most 13 s in the others.
 
 | load | figure | 0.12.0 | e28bb7c7 |

@@ -61,4 +61,22 @@ A star marks a run in which the host withheld over 60 CPU seconds. No run lost o
 | National, the first 10 s: p99, ms | 2,831, 2,415, 1,903 | 7,615, 5,375, 3,599 |
 
 The storm does 1.1 to 1.3 times the work for the CPU, and the national service 1.6 to 1.7 times in the two pairs that compare. It has no zones here, and its site does not return.
-**Three things are no better, or worse:** the storm's kill, a calm screen's wait, and the national service's first 10 s, whose p99 is over 3 s. None of them is traced.
+**Three things are no better, or worse:** the storm's kill, a calm screen's wait, and the national service's first 10 s, whose p99 is over 3 s. The last was [mostly a fault of the load](late-in-a-cold-overload.md).
+
+## The release
+
+[Performance](../docs/performance.md#the-main-job) has the last series, of 0e42dbee against three older releases, with the whole national service. The host withheld much CPU in its last ten minutes, which spoilt most runs with the third seed.
+It ran out of time for four of the two oldest releases' six steady runs. Two storms at a time shared four cores for their loads.
+
+A quieter series had 2ce4349d, with the same seeds and no other release. Its storms ran alone:
+
+| | 2ce4349d |
+| --- | --- |
+| Storm: worst 10 s p99, ms | 411, 349, 527 |
+| Storm: refused, % | 0, 0, 0.01 |
+| Storm: observations a CPU second | 41,936, 40,052, 41,857 |
+| 400,000 a second: µs an observation | 9.09, 8.63, 7.86 |
+| 400,000 a second: p99 to the stream; to a screen, ms | 70, 65, 65; 113, 106, 105 |
+
+**With its zones and its return, the national service is far from its aim.** It refuses 11 to 16% at 23 to 26 µs, where the series above, with neither, refused about none at 14. The seeds and the host differ too, so the zones' share of that is not known.
+The first 10 s of the earlier series measured the load's own late start, which has since been fixed.

@@ -117,7 +117,7 @@ these faults, so their stalls and their figures for a peer that fell behind are 
 To isolate the clock, two peers ran side by side on 12 cores each, with seed 1701 and a kill. On the wall's time, one was 20 s behind
 before the kill and 110 s at the end, with 11 million observations unpublished. The other drained within 15 s of the last send.
 With all five changes, four rounds had no breach, and the stall after a kill was 4 to 8 s, where it had been 8 to 18.
-[Performance](../docs/performance.md#against-kafka-streams) has the table. The peer now keeps up at 800,000 a second, though its
+The peer then kept up at 800,000 a second, though its
 one run at 600,000 had a p99 of 1.4 s, and not 975 ms. The tuning was not done again.
 
 **The wrong guess** was that Kafka's CPU cost is inherent. With batches as records, most of it goes, and what is left is
@@ -136,3 +136,28 @@ Release 0.4.0 and de481b5 ran in turn, on seeds 9901 to 9903, each against a pee
 
 The gain over 0.4.0 is 1.22 times by the medians, and only 1.09 in the last pair. Over 29cc4aa, which had 97,000 to 114,000, it is about 1.5 times: from the tracker's [report path](tracker-report-path.md)
 and [upkeep](tracker-upkeep.md), [the bytes](bytes-path.md) and [the log](append-cost.md). An observation now costs 6.4 µs, and 3.5 times the peer needs 4.9. Those entries' rooflines add up to about 2.
+
+## Making it keep up with 0.14.0's tracker
+
+[With 0.13.0's tracker](figures-of-0.13.0.md#against-kafka-streams) the peer ran 12 to 23 s behind, so only its CPU compared. These runs are of 2ce4349d, with the servers on 12 cores of an EPYC whose other cores ran other benchmarks.
+Each had 35 s of warm-up and 15 s measured.
+
+| a second | seed | tuning | p50, ms | p99, ms | cores | Harbor Watch: p99, ms; cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 | 1400 | 6 partitions, 2 threads a machine | 35,583 | 48,127 | 10.1 | |
+| 400,000 | 1400 | 12 partitions, 4 threads | 15,679 | 23,423 | 10.8 | |
+| 200,000 | 1401 | The same | 487 | 1,019 | 7.7 | 47; 2.1 |
+| 200,000 | 1402 | The same, while the host withheld 46 CPU seconds | 14,271 | 27,135 | 10.8 | 50; 2.4 |
+| 200,000 | 1403 | The same | 417 | 2,799 | 8.4 | 48; 2.3 |
+
+The one run that kept up well would make Harbor Watch 3.7 times as thrifty. That would flatter it: twelve threads that commit every 50 ms are dear at any rate.
+
+**The wrong guess** was that our application had become slow, in its store or its set of ids. Six tasks were driven with no broker at 400,000 a second. They took 3 to 5 µs a report once warm, 88% of it in the tracker,
+and the busiest needed half a core. But in their first seconds they took 9 to 13 µs.
+
+**The cause seems to be the timeouts,** which are set for a quick failover: 3 s for a transaction, and 2 s for a session. A cold step outlasts them, the task is thrown away and restored, and its backlog makes the next step longer.
+On two starved cores at 20,000 a second, the logs named `InvalidProducerEpochException` 136 times, and threads were given their tasks 17 times. With long timeouts, and a step of 100 ms, there was no such exception, and each of the six threads got its tasks once.
+The comparison with no fault therefore lengthens them. That costs the peer its quick failover, which that comparison does not test.
+
+With them, 6 partitions, a step of 100 ms and 45 s of warm-up, it kept up at 200,000 a second, on 5.85 cores against our 1.93. [Performance](../docs/performance.md#against-kafka-streams) has that pair, and there was time for no second.
+At 400,000 its p50 was still 10.5 s and its p99 21 s, on 7.9 cores. So the timeouts were not the whole cause, or its cold backlog needs longer to drain. A longer warm-up was not tried.

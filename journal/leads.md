@@ -97,7 +97,8 @@ These too have no test yet.
 - The audit calls a shelving "not shown" if the alert became graver in the same record, and a 409 groundless if the alert had been merged into one of another kind.
 - A ship at rest with a transponder and no echo, 40 m from a masked road, was drawn 400 m along it by the cars' plots, as unconfirmed.
 - At 75c2e413, in seed 8 of `PlantedEventsTest`, a resting ship's error jumped from 1.4 to 10 m, and its speed read 8.3 m/s for one update. The rule `meet` now outlasts that, but the jump is not traced.
-- With its default seed and 10,000 objects, `faults` shows aircraft 5463 twice from second 14, with no fault. `reboot-all` at 60,000 objects, `vouch-after-power-cut` and `shard-lost-unseen` also failed on long doubles, which are not traced.
-- An audit of 7b79ebef saw a sensor's true silence alerted 0.7 s early.
+- With its default seed and 10,000 objects, `faults` once showed aircraft 5463 twice from second 14, with no fault. It [did not come back](doubles-of-0.14.0.md#wrong-guesses).
 - `keepsEveryPromiseWhenStandbysGoBySummaries` once refused a report for overload. That went away with other changes, and was not traced.
 - Since ids outlast an outage, the scenario `outage` switches ids 51 times an hour, for 43.
+- With five mixed nodes and the audit on three cores, two calls each raised a second alert when they were repeated, and 36 actions on alerts were misjudged or mishandled. [Eight cores showed neither](second-redesigns-under-trial.md#not-settled).
+- Opening 2,000 screens at once seems slower than on 0.13.0. The yardstick starts its clock only afterwards, so no figure shows it.

@@ -27,6 +27,24 @@ The larger side may not know of nodes that have joined since. So a lease also ne
 
 0.13.0 would confirm a revocation that most nodes lack, so leases begin at level 4.
 
+## A term on the controller's word
+
+"The controller's word as before" rested on heartbeats, which [can be held up](bugs/held-heartbeats-outlast-a-revocation.md). The simulation also had to excuse a node that heard of a revocation and was too slow to fetch it.
+
+| option | verdict |
+| --- | --- |
+| A longer wait before a revocation is confirmed | Tried before. No wait is long enough for a node that only hears. |
+| An echo from the controller's replicas | 0.13.0 answers it too. But it names no version, so the slow node would remain. |
+| A regular `sync` with the leader | It lapses in each election, and costs a round of the log for each node. |
+| The replicas' whole version | A slow fetch of a large zone would stop the node. |
+| **The version at which the tokens last changed** | Chosen. |
+
+Every 0.6 s a node asks the controller's replicas for that version. It trusts its tokens for 3.2 s from the question that most of them answered with one that it has, and a revocation waits 3.4 s for a silent node.
+With 1.5 s left it also asks the leader and all members. So a node stops only if all its round trips take over 2.6 s, or a change of tokens takes as long to reach it.
+It begins at level 4, and has not been tried in a storm on narrow links.
+
+The simulation now also mutes nodes, and excuses none. In 4,147 seeds, 37,587 revocations were confirmed and 5,889 refused, and no rule was broken. It finds three more planted bugs.
+
 ## Evidence
 
 `TokenSimulationTest` runs the real gossip, state copies and leases of 3 to 12 nodes under splits, pauses, slow fetches, kills and reboots from old files. Its controller is an ideal log, and its

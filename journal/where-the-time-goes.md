@@ -1,6 +1,6 @@
 # Where the time goes
 
-This is 0.13.0 (a9e9cc9a) at full size, with seed 1, on a 32-core AMD EPYC virtual machine that ran nothing else. All nodes were processes on it.
+The last section has [the storm on 0.14.0](#the-storm-on-0140). The others are of 0.13.0 (a9e9cc9a) at full size, with seed 1, on a 32-core AMD EPYC virtual machine that ran nothing else. All nodes were processes on it.
 These commands print the tables again, in five minutes each. Rows of small stages are added up here.
 
 ```sh
@@ -21,7 +21,7 @@ async-profiler, gives only the shares that divide that CPU, to within 2 s of a p
 | The typical report, calm | 27 ms | 0.3 ms | 90 |
 | The worst 10 s p99 | 2,159 ms; in two more runs 907 and, profiled, 3,759 | about 3 ms | 700 |
 
-- The limit of CPU is the sum of [the stages' floors](../docs/performance.md#where-the-cpu-goes), 0.66 µs, and 0.13 each to read and write JSON. Those are prototypes on another
+- The limit of CPU is the sum of [the stages' floors](figures-of-0.13.0.md#where-the-cpu-goes), 0.66 µs, and 0.13 each to read and write JSON. Those are prototypes on another
   EPYC that leave out most of the tracker's rules, and all screens. So it is a bound, and no target.
 - The least latency is one fsync (0.25 ms) and two round trips over loopback (0.02 ms each), which the script measures. Between sites it is 30 ms more.
 - For the slowest reports, add the largest packet, 2,575 reports, at the floor: 2.4 ms. A killed node closes its connections, so noticing that need take no time.
@@ -146,3 +146,57 @@ The first was on the lost site. The second had only 1% of what was saved, where 
 
 The machines were busy, so each must have less to do: first the tracker, then the compilers in the worst seconds, and at national size the views and the collector.
 No stage but the tracker is over a sixth of a flush. Disks and bandwidth are no limit here.
+
+## The storm on 0.14.0
+
+This is `timetable.py storm --seed 1401` at 2ce4349d, on the same kind of machine, while a `rate` ran on other cores. The seed differs from the one above.
+Its worst 10 s p99 was 347 ms, and 355 under the profiler. An fsync took 0.22 ms. The killed node was ready 2.2 s after its restart, but the three new nodes took 16 to 17 s, where 0.13.0's took 10.
+That slower founding is not traced.
+
+| phase | saved a second | cores: used; floor | acknowledged | on the stream | % of the cores: computing; sending; disk calls; idle |
+| --- | --- | --- | --- | --- | --- |
+| Cold start | 143,564 | 3.9; 0.13 | 49; 190 | 42; 171 | 56; 7; 2; 35 |
+| Calm | 148,218 | 2.4; 0.14 | 27; 62 | 27; 61 | 31; 7; 2; 60 |
+| Feeds silent | 94,698 | 1.9; 0.09 | 25; 57 | 24; 52 | 24; 6; 2; 67 |
+| Flush | 355,598 | 3.4; 0.33 | 35; 95 | 34; 163 | 44; 11; 1; 43 |
+| Flush, one killed | 349,637 | 3.3; 0.32 | 52; 349 | 53; 305 | 44; 10; 1; 45 |
+| Two nodes | 152,922 | 2.1; 0.14 | 29; 87 | 29; 84 | 29; 6; 1; 63 |
+| Its return | 152,049 | 4.4; 0.14 | 39; 203 | 39; 167 | 65; 6; 2; 27 |
+| Calm again | 152,931 | 2.6; 0.14 | 43; 140 | 42; 113 | 35; 7; 1; 56 |
+
+No phase refused as much as 0.05%.
+
+| phase | p99 of the middle shard; the last | its reports, % | its worker, %: runs; awaits a core; sleeps | its node's pauses, % | the longest, ms |
+| --- | --- | --- | --- | --- | --- |
+| Cold start | 155; 201 | 24 | 31; 11; 57 | 1.2 | 38 |
+| Calm | 49; 68 | 24 | 20; 6; 74 | 0.5 | 29 |
+| Feeds silent | 47; 57 | 23 | 15; 5; 80 | 0.3 | 26 |
+| Flush | 158; 204 | 19 | 18; 5; 78 | 1.0 | 29 |
+| Flush, one killed | 132; 397 | 25 | 39; 5; 56 | 1.7 | 33 |
+| Two nodes | 80; 92 | 16 | 16; 6; 78 | 1.3 | 35 |
+| Its return | 147; 254 | 20 | 15; 17; 68 | 1.9 | 68 |
+| Calm again | 99; 158 | 13 | 13; 4; 82 | 0.5 | 48 |
+
+| µs for a saved report | cold start | calm | feeds silent | flush | one killed | two nodes | its return | calm again |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Tracker | 9.0 | 5.6 | 6.6 | 3.6 | 3.4 | 4.9 | 5.4 | 5.7 |
+| Compilers | 7.5 | 2.1 | 1.7 | 0.9 | 1.1 | 1.4 | 9.8 | 2.2 |
+| HTTP | 1.8 | 1.8 | 2.3 | 1.3 | 1.2 | 1.5 | 2.0 | 1.8 |
+| Logs and links | 1.8 | 1.8 | 2.9 | 0.8 | 0.4 | 0.8 | 1.4 | 1.2 |
+| Timers, gossip, and all that fits no other | 1.4 | 0.3 | 0.4 | 0.3 | 0.4 | 0.2 | 1.7 | 1.0 |
+| Collector | 0.6 | 0.3 | 0.3 | 0.2 | 0.3 | 0.4 | 0.8 | 0.7 |
+| The rest of shards' threads | 0.8 | 0.9 | 1.5 | 0.4 | 0.3 | 0.7 | 0.8 | 0.8 |
+| Stream | 0.6 | 0.6 | 0.8 | 0.3 | 0.4 | 0.6 | 0.5 | 0.7 |
+| Disk | 0.8 | 0.7 | 1.3 | 0.3 | 0.1 | 0.4 | 0.9 | 0.5 |
+| History, RocksDB | 0.6 | 0.3 | 0.5 | 0.1 | 0.4 | 1.0 | 2.6 | 0.6 |
+| Parsing, routing, admission | 1.1 | 1.0 | 1.2 | 0.8 | 0.9 | 1.1 | 1.1 | 1.2 |
+| Table, saved ids, checkpoints | 0.5 | 0.5 | 0.4 | 0.1 | 0.1 | 0.5 | 1.0 | 0.4 |
+| Encoding, alerts | 0.4 | 0.5 | 0.5 | 0.2 | 0.3 | 0.4 | 0.5 | 0.5 |
+| **All** | **26.9** | **16.3** | **20.6** | **9.5** | **9.4** | **14.0** | **28.6** | **17.1** |
+
+- **The cores are no longer full.** After the kill, 45% of their time is idle, where 2% was, and a report costs half of what it did. That is still ten times the floor.
+- **In calm, the tracker is no cheaper:** 5.6 µs against 5.0, on another seed. What calm gained is mostly the compilers' time, which the precompiled build saves.
+- **The return is now the dearest phase.** The restarted node compiles about as much as it did before there was a precompiled build. Why it gains less than a new cluster is not traced.
+- **A calm report still waits 27 ms,** for the beat.
+
+The national service was not profiled again.

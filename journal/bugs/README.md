@@ -1,6 +1,7 @@
 # Bugs
 
-There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md),
+except for the limits, whose line `Manual` names the page that describes them.
 
 ## Saved data
 
@@ -370,7 +371,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
 | [handshakes-take-unbounded-cpu](handshakes-take-unbounded-cpu.md) | TLS handshakes from a client with no token can take any amount of CPU | fixed |
-| [held-heartbeats-outlast-a-revocation](held-heartbeats-outlast-a-revocation.md) | A node whose peers' heartbeats arrive seconds late, while nothing that it sends gets through, can honour a token just after its revocation is confirmed | **open** |
+| [held-heartbeats-outlast-a-revocation](held-heartbeats-outlast-a-revocation.md) | A node whose peers' heartbeats arrived seconds late, while nothing that it sent got through, could honour a token just after its revocation was confirmed | fixed |
 | [large-change-has-no-body](large-change-has-no-body.md) | The audit log does not say what a change of over 64 KiB changed | fixed |
 | [lost-admin-token-returns-on-added-node](lost-admin-token-returns-on-added-node.md) | A replaced admin token worked again on the next node that was added | fixed |
 | [lost-refresh-ends-session](lost-refresh-ends-session.md) | A person is signed out if the answer to a refresh is lost, and refresh tokens rotate | **open** |
@@ -431,9 +432,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [c2-dead-shard-holds-back-streams](c2-dead-shard-holds-back-streams.md) | A shard that loses its majority just after a handoff can hold back other shards in a stream that is already open | fixed |
 | [c2-new-stream-refused-beside-dead-shard](c2-new-stream-refused-beside-dead-shard.md) | A new update stream gets 503 while any one shard has no majority | fixed |
 | [c3-native-memory-may-grow](c3-native-memory-may-grow.md) | A node's native memory rose in a soak of 48 minutes, and was not known to level off | fixed |
-| [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | Some cases of `harbor-watch faults` refuse more timely reports than they allow, or show an object live twice after a reboot or an empty disk | **open** |
+| [c5-fault-suite-not-clean](c5-fault-suite-not-clean.md) | Many cases of `harbor-watch faults` refuse more timely reports than they allow when it has only seven cores, and some show an object live twice | **open** |
 | [c6-untraced-collapses](c6-untraced-collapses.md) | Two failures of 0.5.0: a collapse at 2.7 million reports a second, and tracks that seemed to circle between shards | fixed |
-| [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 15 s to return | **open** |
+| [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 8 s to return, and longer on few cores | **open** |
 | [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
 | [checkpoints-fail-after-quota-clears](checkpoints-fail-after-quota-clears.md) | After a passing quota error, the controller's checkpoints kept failing | fixed |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
@@ -488,6 +489,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
+| [starved-node-is-slow-to-give-up-workers](starved-node-is-slow-to-give-up-workers.md) | A node that other programs starve of CPU can keep its workers for over 5 s | **open** |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
 | [stutter-hidden-by-prompt-answers](stutter-hidden-by-prompt-answers.md) | Work leaves a far node that stutters later than it should | fixed |
@@ -529,6 +531,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [dark-boat-abeam-stays-unconfirmed](dark-boat-abeam-stays-unconfirmed.md) | Under radars that were known to be aligned, a nameless boat was unconfirmed while a ship with no echo kept station within ten of its plots' errors | fixed |
 | [dark-ship-still-at-anchor](dark-ship-still-at-anchor.md) | A ship that switched off her transponder at anchor and sailed was still shown at anchor, with her old heading | fixed |
 | [doubles-as-a-node-returns-in-overload](doubles-as-a-node-returns-in-overload.md) | When a killed node returns to an overloaded cluster, a few ships are counted as live twice for over 10 s | fixed |
+| [doubles-just-after-all-nodes-restart](doubles-just-after-all-nodes-restart.md) | In an overload just after all nodes have restarted, a few craft are live twice for up to 19 s | **open** |
 | [drone-hides-boat-that-launches-it](drone-hides-boat-that-launches-it.md) | A drone that rose from a nameless boat at rest took that boat's track, and so hid it | fixed |
 | [drone-over-boat-takes-its-track](drone-over-boat-takes-its-track.md) | A drone that follows a nameless boat takes it off the screen, and then leaves its own name on it | fixed |
 | [drone-twice-two-gateways](drone-twice-two-gateways.md) | A drone is shown twice when one gateway names it by its serial number and another by its radio's address | fixed |
@@ -562,6 +565,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
 | [flight-under-many-radars-unconfirmed](flight-under-many-radars-unconfirmed.md) | A nameless aircraft that many fast radars saw in turn stayed unconfirmed | fixed |
 | [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
+| [frozen-tracks-count-as-doubles](frozen-tracks-count-as-doubles.md) | While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which then counts as live twice | **open** |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
@@ -591,7 +595,9 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [named-ship-takes-clutter-after-outage](named-ship-takes-clutter-after-outage.md) | Just after an outage, a named ship's track can dart 150 m to a false plot for about two seconds | **open** |
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
+| [narrow-links-double-ships](narrow-links-double-ships.md) | On links with three quarters of the bandwidth that they need, about a dozen objects of 60,000 are live twice for up to 16 s | **open** |
 | [neighbours-backlog-bends-trail](neighbours-backlog-bends-trail.md) | After a takeover or a short outage, a neighbour's late plots could bend a named ship's straight trail | fixed |
+| [newcomer-at-anchor-is-live-twice](newcomer-at-anchor-is-live-twice.md) | A ship that appears in a crowded anchorage can be two live, named tracks for up to 29 s | **open** |
 | [old-spelling-doubles-during-upgrade](old-spelling-doubles-during-upgrade.md) | A craft whose identity is sent in capitals is shown twice while a cluster is being upgraded from 0.13.0 | **open** |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [own-echo-proven-a-second-craft](own-echo-proven-a-second-craft.md) | A drone and its own echo stay live for good once their offset has shrunk | fixed |
@@ -605,6 +611,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [radar-sees-only-the-boats-beside-named-ships](radar-sees-only-the-boats-beside-named-ships.md) | A radar that sees no named ship, but a dark boat at the same offset from each, can be taken for biased | **open** |
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
 | [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | fixed |
+| [real-coast-doubles](real-coast-doubles.md) | On the simulated coast with awkward sensors, about two objects of 60,000 are live twice for over 10 s in two minutes | **open** |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
 | [rough-height-doubles-aircraft](rough-height-doubles-aircraft.md) | A radar's rough heights made an aircraft live twice, for minutes | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
@@ -623,7 +630,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stale-velocity-doubles-a-ship](stale-velocity-doubles-a-ship.md) | A long ship that repeats an old course is live twice, at her antenna and at her echo | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
-| [steady-ships-lose-ids-in-an-outage](steady-ships-lose-ids-in-an-outage.md) | After a minute's outage, about one steady nameless ship in ten still gets a new id | **open** |
+| [steady-ships-lose-ids-in-an-outage](steady-ships-lose-ids-in-an-outage.md) | After a minute's outage, about one steady nameless ship in ten still gets a new id, and in two runs with 60,000 objects all did | **open** |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
@@ -653,6 +660,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [b2-repeat-refused-as-overload](b2-repeat-refused-as-overload.md) | A busy node could refuse a repeat of a saved report as `overload` | fixed |
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
 | [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | fixed |
+| [cold-cluster-is-late-on-a-starved-host](cold-cluster-is-late-on-a-starved-host.md) | A new national cluster may publish late while its machines lose much of their CPU | **open** |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
@@ -669,7 +677,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [forwarded-reports-late-on-narrow-links](forwarded-reports-late-on-narrow-links.md) | On links with about half of what they need, or less, reports that are sent to any node can be saved 10 to 30 s late | **open** |
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
-| [late-on-separate-machines](late-on-separate-machines.md) | On separate machines, a storm can take accepted reports over 3 s | **open** |
+| [late-on-separate-machines](late-on-separate-machines.md) | In a simulation of overloaded machines that differ sixfold in speed, accepted reports take over 3 s | **open** |
 | [loaded-handover-is-late](loaded-handover-is-late.md) | A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | fixed |
@@ -680,6 +688,8 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
 | [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | **open** |
+| [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
+| [screens-scatter-at-scale](screens-scatter-at-scale.md) | With 500 screens and 1,000,000 reports a second, screens scatter over the nodes and fall up to 11 s behind | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
@@ -877,6 +887,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
 | [restored-track-lacks-identity-corrected](restored-track-lacks-identity-corrected.md) | A restored track that was live at the backup no longer said that a supervisor had set its identity | fixed |
 | [search-lists-plots-merged-unseen](search-lists-plots-merged-unseen.md) | Search listed tracks as `merged` that were never on a screen | fixed |
+| [search-misses-a-track-as-it-ends](search-misses-a-track-as-it-ends.md) | A search could miss a track that ended while it ran | fixed |
 | [search-misses-an-ended-track](search-misses-an-ended-track.md) | A search by part of an identity can miss an ended track, and not say that it is incomplete | fixed |
 | [search-misses-ended-tracks](search-misses-ended-tracks.md) | Search found an ended track only by a whole identity or id, or by one of ten names | fixed |
 | [second-restore-of-old-restore-shows-ghosts](second-restore-of-old-restore-shows-ghosts.md) | A backup of a cluster that 0.6.0 had restored played the first backup's ships back as shown after it | fixed |
@@ -1058,6 +1069,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
+| [sensor-called-silent-early](sensor-called-silent-early.md) | A sensor that fell silent just before its node died was called silent up to 5 s early | fixed |
 | [sensor-option-ignored-for-lines](sensor-option-ignored-for-lines.md) | `feed --sensor` was ignored for observation lines | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
 | [simulated-heading-believed](simulated-heading-believed.md) | A simulator's heading turns a radar's relative bearings | fixed |
@@ -1088,6 +1100,7 @@ There is a file for each bug: who found it, how it showed, its cause, its fix an
 | [check-fails-after-a-correction](check-fails-after-a-correction.md) | `check` ends with no verdict if a supervisor has just corrected a track | fixed |
 | [checker-counted-outage-as-a-double](checker-counted-outage-as-a-double.md) | The checker counted an outage as part of a double | fixed |
 | [checker-passed-late-and-skipped-reports](checker-passed-late-and-skipped-reports.md) | The checker passed a report that was published half an hour late, and a stream that skipped one and was later excused | fixed |
+| [checker-reads-a-stream-with-no-committed-epoch](checker-reads-a-stream-with-no-committed-epoch.md) | `faults shard-lost-unseen` can report that two streams differ when one has only held an update back | **open** |
 | [ci-cannot-see-a-dearer-tracker](ci-cannot-see-a-dearer-tracker.md) | CI did not notice that the tracker had become too dear for the brief's load | fixed |
 | [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excused lateness and refusals, so CI would miss a slower gateway or disk path | fixed |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: a review of the journal
 - Test: `SkiesTest.theyAreLiveAsLongOverACoastAsOverOpenSea`
 

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: feeds
+- Manual: feeds.md
 - Found by: a reader of the code
 - Test: none
 

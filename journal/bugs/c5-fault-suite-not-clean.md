@@ -1,4 +1,4 @@
-# Some cases of `harbor-watch faults` refuse more timely reports than they allow, or show an object live twice after a reboot or an empty disk
+# Many cases of `harbor-watch faults` refuse more timely reports than they allow when it has only seven cores, and some show an object live twice
 
 - State: open
 - Kind: stalls
@@ -28,3 +28,9 @@ In 0.14.0, part of the suite was run, scaled down. `amid-moves`, `two-of-five`, 
 - `shard-lost-unseen` had ten. In the five that were listed, a track had had no report for 19 s or more, as a stopped shard's have not. Its streams agreed.
 - `minute-without-majority` had up to two. Two were aircraft from before the kill. One was a named ship after it, for 17 s, whose older track lay 1 km off. That is not traced.
 - `vouch-after-power-cut` had one of 11 s, of an aircraft, from second 14 of a run that was cut at 20. That is not traced.
+
+Runs of `shard-lost-unseen` and `reboot-all` have since been [replayed](../doubles-of-0.14.0.md). Most of their doubles are [frozen tracks](frozen-tracks-count-as-doubles.md). The aircraft's double did not come back.
+
+**The whole default suite of 0.14.0** then [ran once](../promises-of-0.14.0.md#the-fault-suite) at the brief's size, three cases at a time on six or seven cores each. It passed 15 of 38 cases. None lost a saved report or applied one twice.
+Eight failed in void runs, and nine for refusing a new cluster's first seconds. The other six are `narrow-links`, `kill-all`, `reboot-all` and `amid-checkpoints`, with doubles; `amid-storm`, with 4.9% refused; and `starved`.
+So `narrow-links`, `amid-moves` and `two-of-five` have passed only when scaled down. The suite has not been run with a whole machine for each case.

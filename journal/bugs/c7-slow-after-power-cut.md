@@ -1,11 +1,14 @@
-# After a power cut of all nodes, service takes about 15 s to return
+# After a power cut of all nodes, service takes about 8 s to return, and longer on few cores
 
 - State: open
 - Kind: stalls
 - Found by: the outside audit
 - Test: `FaultSuiteTest.serviceReturnsWithinThreeSecondsOfAPowerCut`
 
-**How it shows.** On separate machines, 0.2.0 and 0.3.0 took 14 to 20 s, with the machines' own start. The audit leaves 28 s out after such a cut.
+**How it shows.** In 0.14.0 the picture at the brief's size stands still for 7.7 s on eight cores, and the nodes are ready after 8.9 s. The aim is 4 s.
+[The backlog is saved](../backlog-after-an-outage.md), and that entry says where the time goes. The rest of this file is of earlier releases.
+
+On separate machines, 0.2.0 and 0.3.0 took 14 to 20 s, with the machines' own start. The audit leaves 28 s out after such a cut.
 We killed three nodes with six shards and 3,000 ships, cleared their marks as a reboot does, and started them on three cores of a very busy machine. Until a batch was saved on all shards:
 
 | | s |
@@ -30,5 +33,3 @@ In `faults reboot-all --objects 3000` on three cores, all nodes were ready after
 With no rehearsal at all it was 13.7 and 15.0 s.
 
 **Why it is open.** Three fifths of the stall is the start of a JVM, and the last 2.5 s are the first request on cold code. No timer is left to shorten.
-
-**In 0.14.0** the picture at the brief's size stood still for 7.7 s on eight cores, and the nodes were ready after 8.9 s. [The backlog is now saved](../backlog-after-an-outage.md), and that entry says where the time goes.

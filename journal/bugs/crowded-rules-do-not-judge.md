@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: rules
+- Manual: zones.md
 - Found by: a review of the promises
 - Test: `RuleAlertsTest.aRuleThatFindsNoRoomJudgesLater`
 

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: rules
+- Manual: zones.md
 - Found by: a reading of the rules
 - Test: `EvidenceTest.aShipThatDragsFromTheFirstIsCalledForAsLongAsItDoes`
 

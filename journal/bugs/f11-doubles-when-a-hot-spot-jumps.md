@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: the `hot-spot-jumps` scenario on a cluster
 - Test: `ShortfallsTest.aHotSpotThatJumpsPutsNoShipOnTheScreenTwiceForLong`
 

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: scoring recordings of a real radar
 - Test: `SmallCraftTest.twoBoatsThatMostlyGiveOneEchoAreBothOnTheScreen`
 

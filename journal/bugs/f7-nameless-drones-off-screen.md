@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: the `tessaly-storm` and `real-coast` scenarios
 - Test: `ShortfallsTest.namelessDronesAreOnTheScreen`
 

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: the `one-radar`, `harbor` and `crowd-appears` scenarios
 - Test: `ShortfallsTest.aHarborUnderOneRadarIsComplete`
 

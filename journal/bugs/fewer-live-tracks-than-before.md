@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: an independent simulator
 - Test: `ShortfallsTest.asManyObjectsAreLiveInAStormAsBeforeTracksCouldBeUnconfirmed`
 

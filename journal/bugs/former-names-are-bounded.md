@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: reads
+- Manual: feeds.md
 - Found by: a review of the fix for former names
 - Test: `NameWriterTest.norItself`
 

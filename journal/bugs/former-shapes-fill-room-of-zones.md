@@ -10,3 +10,7 @@ After a put that leaves less than a quarter of the room, `FormerShapeTrimmer` no
 
 `FullClusterTest` later had a put refused on a busy machine, with four senders that redrew 50,000 zones. The likely cause was read from the code, and not reproduced: trimming ran after the reply, and went by an index that could lag.
 It now waits for the index. A put that is refused for room waits for the trimming, and is tried once more (`EditionsTest.aPutThatFindsNoRoomWaitsForThat`).
+
+A second reading found no deadlock and no wait without end, but three gaps, each now with a test. The second try skipped the checks that keep a
+late change from undoing a newer one (`ZoneRetryTest`). It was not made if this node's copy showed room, as just after a trimming. And one zone
+that was put meanwhile ended the whole trimming.

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: alerts.md
 - Found by: an independent check of a record of clients' requests
 - Test: `AlertDeskTest.norIsOneWhoseNamesakeHasSentASingleFix`
 

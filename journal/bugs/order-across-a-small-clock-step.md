@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: alerts.md
 - Found by: a developer
 - Test: `DistressSignalsTest.aCancellationThatMayBeOlderThanItsSensorsCallEndsNothingAndSaysSo`, `AlarmLifeTest.soDoesOneFromThatSensorOnceItIsDatedAfterTheSignal`
 

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: sensors.md
 - Found by: variants of a test
 - Test: `MisalignedRadarTest.norInTheRareCrowdsThatFitAShift`
 

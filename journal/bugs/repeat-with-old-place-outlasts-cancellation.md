@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: alerts.md
 - Found by: an independent test of the fixes of distress
 - Test: `DistressSignalsTest.aCallWithAnOldPlaceDoesNotLeaveItsShipForTheTrackOfItsOwnRepeat`
 

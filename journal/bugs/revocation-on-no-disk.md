@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: access
+- Manual: security.md
 - Found by: a review of the journal
 - Test: none
 

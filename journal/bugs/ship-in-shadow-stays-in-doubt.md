@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: variants of a test
 - Test: `ShadowTest.andSheIsLiveIfTheBoatFirstShowsAsSheGoes`
 

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: picture
+- Manual: picture.md
 - Found by: the `outage` scenario
 - Test: `EncountersTest.aNewcomerOnTheBerthOfAShipThatLeftInAnOutageIsNotLiveUnderHerName`
 

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: picture
+- Manual: picture.md
 - Found by: the `harbor` scenario
 - Test: `SizeTest.twoBoatsThatOnlyOneRadarResolvesStayTwo`
 

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: alerts.md
 - Found by: a reading of the fix for another bug
 - Test: `DistressSignalsTest.aCallThatMayBeASlowClocksSoundsWithTheDoubtAfterALoneCancellation`
 

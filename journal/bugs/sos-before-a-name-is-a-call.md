@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: feeds.md
 - Found by: a review of the journal
 - Test: `AisSignalsTest.anSosBeforeWhatMayBeANameIsACall`
 

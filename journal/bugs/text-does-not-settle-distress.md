@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: distress
+- Manual: feeds.md
 - Found by: a review of the known issues
 - Test: `SafetyTextTest.onlyTheFormOfACallIsOneAndAllOtherTalkOfTroubleGoesToAPerson`
 

@@ -2,6 +2,7 @@
 
 - State: unavoidable
 - Kind: rules
+- Manual: zones.md
 - Found by: a measurement on recorded traffic
 - Test: `EvidenceTest.aShipThatTurnsBetweenTwoReportsIsWarnedOfAtTheNext`
 

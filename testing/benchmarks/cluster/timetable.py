@@ -30,7 +30,7 @@ PHASES = {
     "rate": {"Cold start": 10, "Warming": 40, "Warm": 70},
     "national": {"Cold start": 10, "Calm": 20, "Feeds silent": 60, "Flush": 62, "Flush, site lost": 70, "Two sites": 85},
 }
-# The floors in docs/performance.md, summed over three nodes. Reading and writing JSON add 130 ns each.
+# The floors in journal/figures-of-0.13.0.md, summed over three nodes. Reading and writing JSON add 130 ns each.
 FLOOR_US = {"storm": 0.92, "rate": 0.66, "national": 0.66}
 SITES_ROUND_TRIP_MS = {"national": 30}
 PROFILE_EVERY_S = 2

@@ -12,6 +12,8 @@ const INSIDE = { identity: 'mmsi:240000701', lat: 39, lon: 23.0099 };
 const OUTSIDE = { identity: 'mmsi:240000702', lat: 39.005, lon: 23.0101 };
 
 const tokenOf = (page: Page) => page.evaluate(() => sessionStorage.getItem('harbor-watch-token') ?? '');
+const markOf = async (page: Page) =>
+  (await page.context().cookies()).find((cookie) => cookie.name === 'harbor-watch-browser')?.value;
 const send = (token: string, path: string, method = 'GET', body?: object, signal?: AbortSignal) =>
   fetch(desk.cluster.url(1) + path, {
     method,
@@ -26,7 +28,11 @@ async function signInAs(name: string, node = 1, profile?: BrowserContext): Promi
   const page = await (profile ?? (await desk.profile(LAPTOP))).newPage();
   page.setDefaultTimeout(90_000);
   await page.goto(`${desk.cluster.url(node)}/#at=39,23,12`);
-  return enterAs(name, page);
+  const mark = await markOf(page);
+  await page.context().clearCookies();
+  // An open tab puts the browser's mark back. It may be busy drawing, and a sign-in before that would be another browser's.
+  await soon(() => markOf(page)).toBe(mark);
+  return enterWithCookies(name, page);
 }
 
 async function enterAs(name: string, page: Page): Promise<Page> {

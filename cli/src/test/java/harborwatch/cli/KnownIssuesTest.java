@@ -1,5 +1,6 @@
 package harborwatch.cli;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 final class KnownIssuesTest {
     private static final Path ROOT = Path.of("..");
     private static final Pattern HEAD = Pattern.compile(
-            "# (.+)\\n\\n- State: (open|fixed|unavoidable)\\n- Kind: (\\w+)\\n- Found by: .+\\n- Test: (.+)\\n");
+            "# (.+)\\n\\n- State: (open|fixed|unavoidable)\\n- Kind: (\\w+)\\n(?:- Manual: (.+)\\n)?- Found by: .+\\n- Test: (.+)\\n");
     private static final Pattern MARK = Pattern.compile("@KnownBug\\(\\s*(?:value\\s*=\\s*)?\"([\\w-]+)\"");
     private static final Pattern NAMED_TEST = Pattern.compile("`(\\w+Test)(?:\\.(\\w+))?`");
     private static final Pattern CONSOLE_TEST = Pattern.compile("([\\w-]+\\.test\\.ts)`");
@@ -40,7 +41,11 @@ final class KnownIssuesTest {
             .put("tests", "Tests and tools")
             .buildOrThrow();
 
-    private record Bug(String name, String title, String state, String kind, String test) {}
+    /**
+     * A limit, or a figure of the tracker's quality, names the {@code page} of the manual that describes it in place of the known
+     * issues. For any other bug that is empty. Whatever breaks a promise or gives a wrong answer stays a known issue.
+     */
+    private record Bug(String name, String title, String state, String kind, String page, String test) {}
 
     private final List<Bug> bugs = new ArrayList<>();
     /** By the class's simple name, which several modules may use. */
@@ -53,7 +58,8 @@ final class KnownIssuesTest {
                 var head = HEAD.matcher(Files.readString(file));
                 assertThat(head.lookingAt()).as("%s has the usual head", file).isTrue();
                 assertThat(KINDS).as(name).containsKey(head.group(3));
-                bugs.add(new Bug(name, head.group(1), head.group(2), head.group(3), head.group(4)));
+                bugs.add(new Bug(
+                        name, head.group(1), head.group(2), head.group(3), nullToEmpty(head.group(4)), head.group(5)));
             }
         }
         for (String folder : List.of("cli", "server", "clients/client", "clients/feeds", "testing")) {
@@ -85,19 +91,48 @@ final class KnownIssuesTest {
     }
 
     @Test
+    void everyLimitIsLinkedFromItsPageOfTheManual() throws IOException {
+        for (Bug limit : limits().toList()) {
+            assertThat(ROOT.resolve("docs").resolve(limit.page))
+                    .content()
+                    .contains("](../journal/bugs/%s.md)".formatted(limit.name));
+        }
+    }
+
+    @Test
     void theKnownIssuesAreUpToDate() throws IOException {
+        var pages = new StringBuilder();
+        for (String page : limits().map(Bug::page).distinct().sorted().toList()) {
+            String title = Files.readAllLines(ROOT.resolve("docs").resolve(page))
+                    .getFirst()
+                    .replace("# ", "");
+            pages.append("| [%s](%s) | %d |\n"
+                    .formatted(
+                            title,
+                            page,
+                            limits().filter(bug -> bug.page.equals(page)).count()));
+        }
         Function<Bug, String> line = bug -> "- %s ([more](../journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
 
         check("docs/known-issues.md", """
                 # Known issues
 
                 These bugs are open, the worst kinds first. Each link gives what is known of the cause, and names the test that shows it, if there is one.
+                The product's limits, and the tracker's shortfalls that break no promise, are [on their topics' pages](#limits-on-other-pages).
                 %s
                 ## What cannot be fixed
 
+                %s
+                ## Limits on other pages
+
+                These pages describe further cases, each with a link to its cause and its test.
+
+                | page | cases |
+                | --- | --- |
                 %s""".formatted(
-                        byKind(inState("open").toList(), "", line),
-                        inState("unavoidable").map(line).collect(joining())));
+                        byKind(issues("open").toList(), "", line),
+                        issues("unavoidable").map(line).collect(joining()),
+                        pages));
     }
 
     @Test
@@ -108,7 +143,8 @@ final class KnownIssuesTest {
         check("journal/bugs/README.md", """
                 # Bugs
 
-                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md).
+                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md),
+                except for the limits, whose line `Manual` names the page that describes them.
                 %s""".formatted(
                         byKind(bugs, "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
     }
@@ -132,6 +168,14 @@ final class KnownIssuesTest {
 
     private Stream<Bug> inState(String state) {
         return bugs.stream().filter(bug -> bug.state.equals(state));
+    }
+
+    private Stream<Bug> issues(String state) {
+        return inState(state).filter(bug -> bug.page.isEmpty());
+    }
+
+    private Stream<Bug> limits() {
+        return bugs.stream().filter(bug -> !bug.page.isEmpty() && !bug.state.equals("fixed"));
     }
 
     private static String byKind(List<Bug> listed, String tableHead, Function<Bug, String> line) {

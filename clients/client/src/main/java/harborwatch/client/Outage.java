@@ -32,7 +32,7 @@ final class Outage {
         failingSince = Math.min(failingSince, Math.max(sentAt, answeredAt));
     }
 
-    /** Even a refusal shows that the cluster is up. But an outage lasts until something is saved. */
+    /** Even a refusal, or the answer to a request that was given up, shows that the cluster is up. But an outage lasts until something is saved. */
     synchronized void onAnswer() {
         answeredAt = clock.millis();
         failingSince = isOn(answeredAt) ? failingSince : NEVER;

@@ -239,7 +239,8 @@ public final class Sender implements AutoCloseable {
         long sentAtMs = monotonicMs();
         boolean isDetour = lane.detour.isTaken(sentAtMs);
         URI node = isDetour ? nodes.otherThan(direct) : direct;
-        var exchange = nodes.sendAsync(() -> shipment.toRequest(nodes.request(node, "/v1/observations"), format));
+        var exchange = nodes.sendAsync(
+                () -> shipment.toRequest(nodes.request(node, "/v1/observations"), format, clock.millis()));
         var _ = watchdog.watch(
                         node,
                         exchange,
@@ -276,6 +277,7 @@ public final class Sender implements AutoCloseable {
                             !(failure.getCause() instanceof ConnectException));
                     var _ = exchange.thenAccept(late -> {
                         if (nodes.isSuccess(late) || isOverload(late)) {
+                            outage.onAnswer();
                             shipment.onLateReply(late.statusCode(), late.body());
                         }
                     });

@@ -60,10 +60,18 @@ final class Shipment {
         return saved;
     }
 
-    HttpRequest toRequest(HttpRequest.Builder request, Format format) {
+    HttpRequest toRequest(HttpRequest.Builder request, Format format, long now) {
         // Nodes serve what is marked so ahead of live reports.
         if (failedAttempts() > 0 && !isBacklog()) {
             request.header(ObservationFormat.RESENT_HEADER, "1");
+        }
+        // The youngest part's wait, so that none is refused for another's. A backlog is late whatever is done.
+        long waitedMs = parts.stream()
+                .mapToLong(part -> now - part.packet().sentAt)
+                .min()
+                .orElse(0);
+        if (waitedMs > 0 && !isBacklog()) {
+            request.header(ObservationFormat.WAITED_HEADER, Long.toString(waitedMs));
         }
         if (deadline.time() != ObservationFormat.NO_DEADLINE) {
             request.header(ObservationFormat.DEADLINE_HEADER, Long.toString(deadline.time()));

@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(60)
@@ -59,6 +61,15 @@ class IngestTest {
                         .statusCode())
                 .isEqualTo(400);
         assertThat(server.submitted).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1200, 1200", "-5, 0", "99999999999, 2147483647"})
+    void theWaitAtTheSenderGoesToTheWorkers(String header, int atSenderMs) {
+        var request = server.post(PATH, ADMIN, line("ais", 1)).header(ObservationFormat.WAITED_HEADER, header);
+
+        assertThat(server.send(request).statusCode()).isEqualTo(200);
+        assertThat(server.lastAtSenderMs).isEqualTo(atSenderMs);
     }
 
     @Test

@@ -52,6 +52,7 @@ public final class TestServer implements AutoCloseable {
     final FakeNode node;
     final int port;
     volatile long lastDeadline;
+    volatile int lastAtSenderMs;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
             batch -> CompletableFuture.completedFuture(new Outcome(List.of()));
     volatile Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong =
@@ -72,7 +73,8 @@ public final class TestServer implements AutoCloseable {
     public TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
         this.node = node;
         Tokens tokens = tokensOf(node);
-        IngestEndpoints.Workers recorded = (sender, batch, _, _, deadline) -> {
+        IngestEndpoints.Workers recorded = (sender, batch, atSenderMs, _, _, deadline) -> {
+            lastAtSenderMs = atSenderMs;
             lastDeadline = deadline;
             senders.add(sender);
             CompletableFuture<Outcome> outcome = workers.apply(batch);

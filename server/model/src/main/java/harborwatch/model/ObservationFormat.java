@@ -8,6 +8,9 @@ public final class ObservationFormat {
     /** Marks a request whose reports an earlier one may have saved. In overload they go ahead of their sender's others. */
     public static final String RESENT_HEADER = "Harbor-Resent";
 
+    /** The milliseconds that a request's reports have waited at their sender, with earlier attempts. They count toward the 3 s. */
+    public static final String WAITED_HEADER = "Harbor-Waited";
+
     /** A time by the cluster's clock, after which the request saves nothing but distress. */
     public static final String DEADLINE_HEADER = "Harbor-Deadline";
 

@@ -16,6 +16,7 @@ import harborwatch.model.OverloadedAreas;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.config.NodeFile;
 import harborwatch.node.gossip.Contact;
+import harborwatch.node.gossip.ControllerLease;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.node.gossip.MajorityLease;
@@ -137,6 +138,7 @@ public final class Node implements Closeable {
         contact = new Contact(
                 gossip,
                 copy,
+                new ControllerLease(peers, copy, witness, level, Timers::monotonicMs),
                 new MajorityLease(peers, copy, witness, level, Timers::monotonicMs),
                 ownRequests::sync,
                 config.servesInMinority(),

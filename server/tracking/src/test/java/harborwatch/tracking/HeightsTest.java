@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -124,6 +125,52 @@ class HeightsTest {
     }
 
     @Test
+    void anAircraftThatHasTakenItsHeightFromShipsIsLiveOnce() {
+        var heights = new Radar("heights", 2, 30, 20, 20, 0);
+
+        List<Integer> live = play(second -> {
+            fix("icao:468000", Kind.AIRCRAFT, second, FLIGHT_MPS, 0, Double.NaN);
+            // The radar's first plots are of ships that lie under it, as one does now and then later.
+            plot(heights, second, FLIGHT_MPS, 0, second < 8 || second % 20 == 0 ? 0 : 4_000);
+        });
+
+        assertThat(Set.copyOf(live)).containsOnly(1);
+    }
+
+    @Test
+    void aRadarsErrorOfHeightIsLearntThoughEachScanHasHundredsOfPlots() {
+        var radar = new Radar("rough", 2, 10, 600, UNSTATED, 0);
+        var missesM = new ArrayList<Double>();
+
+        play(second -> {
+            if (second >= SETTLED_S) {
+                heightsM().forEach(heightM -> missesM.add((double) Math.abs(heightM)));
+            }
+            for (int ship = 0; ship < 400; ship++) {
+                plot(radar, second, 6, 200 * ship, 0);
+            }
+        });
+
+        assertThat(missesM.stream().mapToDouble(missM -> missM).average().orElseThrow())
+                .isLessThan(250);
+        assertThat(desk.everLive).hasSize(400);
+    }
+
+    @Test
+    void aShipThatHasTakenOnePlotOfAnAircraftIsLiveOnce() {
+        List<Integer> live = play(second -> {
+            report("plain", second, 6, 0, 10);
+            if (second >= 20) {
+                Observations rows = report("kinds", second, 6, 12, 6);
+                rows.kind[rows.size() - 1] = (second == 20 ? Kind.AIRCRAFT : Kind.VESSEL).code();
+            }
+        });
+
+        assertThat(Set.copyOf(live)).containsOnly(1);
+        assertThat(desk.liveRows()).map(desk.picture.rows()::kind).containsOnly(Kind.VESSEL);
+    }
+
+    @Test
     void anOldHeightDoesNotKeepABoatsEchoFromItsName() {
         play(second -> {
             // A drone takes off from it, and their plots are one for a while.
@@ -144,6 +191,21 @@ class HeightsTest {
         });
 
         assertThat(Set.copyOf(live)).containsOnly(1);
+    }
+
+    @KnownBug("real-coast-doubles")
+    @Test
+    void soIsAnAircraftWithTwoNamesIfOneStatesTwiceItsSpeed() {
+        List<Integer> live = play(second -> {
+            fix("station", "icao:~468001", Kind.AIRCRAFT, second, FLIGHT_MPS, 0, 5_000);
+            Observations rows = report("receiver", second, FLIGHT_MPS, 0, 2);
+            desk.name("icao:468000");
+            rows.kind[rows.size() - 1] = Kind.AIRCRAFT.code();
+            rows.speedMps[rows.size() - 1] = (float) (2 * FLIGHT_MPS);
+            rows.courseDeg[rows.size() - 1] = 90;
+        });
+
+        assertThat(live.stream().filter(count -> count > 1)).hasSizeLessThan(10);
     }
 
     @Test

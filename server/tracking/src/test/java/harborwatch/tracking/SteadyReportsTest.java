@@ -7,6 +7,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
+import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -139,10 +140,53 @@ class SteadyReportsTest {
     }
 
     /** Nine of them give the reports that their neighbours would have given by holding their courses. */
-    @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
     void norIfEachHasTakenItsNeighboursVeryPlace() {
         assertAllHaveNewIds(150, false);
+    }
+
+    @Test
+    void boatsKeepTheirIdsThoughReportsResumeLongAfterTheWorker() {
+        IntConsumer traffic = _ -> {
+            for (int boat = 0; boat < 4; boat++) {
+                desk.report("radar", 6e-3 * (desk.nowMs - Desk.START_MS) + noise(5), 300 * boat + noise(5));
+            }
+        };
+        desk.play(0, 40, traffic);
+        TrackRows rows = desk.picture.rows();
+        var before = desk.liveRows().stream().map(rows::id).toList();
+
+        desk.failOver(60_000);
+        desk.play(40, 45, _ -> {});
+        desk.play(45, 68, _ -> desk.report("other", 0, 20_000));
+        desk.play(68, 98, traffic);
+
+        assertThat(desk.liveRows()).map(rows::id).containsAll(before);
+    }
+
+    /** Each is where the other's course leads, and moves as that did. */
+    @KnownBug("id-passes-to-neighbour-after-a-gap")
+    @Test
+    void norIfTwoHaveChangedPlaces() {
+        IntConsumer traffic = second -> {
+            double eastM = 6e-3 * (desk.nowMs - Desk.START_MS);
+            for (int boat = 0; boat < 2; boat++) {
+                desk.report("radar", eastM + noise(5), 200 * (second < 40 ? boat : 1 - boat) + noise(5));
+            }
+        };
+        desk.play(0, 40, traffic);
+        TrackRows rows = desk.picture.rows();
+        var southern = desk.liveRows().stream()
+                .min(Comparator.comparingInt(rows::latE7))
+                .map(rows::id);
+
+        desk.failOver(60_000);
+        desk.play(40, 70, traffic);
+
+        assertThat(desk.liveRows().stream()
+                        .min(Comparator.comparingInt(rows::latE7))
+                        .map(rows::id))
+                .isNotEqualTo(southern);
     }
 
     /** In the outage, each boat edges towards the place where its neighbour would have been. */

@@ -64,6 +64,25 @@ class StoppedShardTest {
                 .isLessThan(100 + speedMps * (Math.max(fixS, scanS) + 1));
     }
 
+    @Test
+    void norIsItLiveTwiceIfTheTrackOfALostBoatCarriesItOn() {
+        playAStop(second -> {
+            if (second < STOPS_S + 5) {
+                desk.report("radar", 90, 70);
+                desk.stateError(8);
+            }
+            desk.report("radar", 8.0 * (second - STOPS_S - 12), 0);
+            desk.stateError(8);
+            if (second == STOPS_S + 30) {
+                desk.failOverOnly(1, 0);
+            }
+        });
+
+        assertThat(desk.everLive).hasSize(2);
+        assertThat(desk.liveRows()).hasSize(1);
+        assertThat(desk.unconfirmedRows()).hasSize(1);
+    }
+
     @ParameterizedTest(name = "from {0} m at {1} m/s")
     @CsvSource({"1000,-8", "400,0", "3000,8"})
     void oneThatCannotHaveComeFromThereIsLive(double fromM, float speedMps) {

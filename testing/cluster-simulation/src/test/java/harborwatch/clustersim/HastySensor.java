@@ -45,7 +45,7 @@ final class HastySensor {
         NodeProcess process = cluster.anyHost().process();
         if (process != null) {
             process.run(() -> {
-                var _ = process.router.submit(0, report, 0, false, deadline).thenAccept(outcome -> {
+                var _ = process.router.submit(0, report, 0, 0, false, deadline).thenAccept(outcome -> {
                     if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() == Verdict.EXPIRED)) {
                         expired.add(report);
                     }

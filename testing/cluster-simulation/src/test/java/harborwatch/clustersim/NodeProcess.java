@@ -6,6 +6,7 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Levels;
 import harborwatch.model.Names;
 import harborwatch.node.gossip.Contact;
+import harborwatch.node.gossip.ControllerLease;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Starvation;
@@ -95,9 +96,16 @@ final class NodeProcess implements Directory, LocalShards {
                 level,
                 () -> nowMs() + skewMs + cluster.host(node).clockErrorMs,
                 this::nowMs);
-        var lease = new MajorityLease(peers, copy, new Witness(OptionalLong.empty(), _ -> {}), level, this::nowMs);
+        var witness = new Witness(OptionalLong.empty(), _ -> {});
         contact = new Contact(
-                gossip, copy, lease, CompletableFuture::allOf, true, this::nowMs, ms -> task -> after(ms, task));
+                gossip,
+                copy,
+                new ControllerLease(peers, copy, witness, level, this::nowMs),
+                new MajorityLease(peers, copy, witness, level, this::nowMs),
+                CompletableFuture::allOf,
+                true,
+                this::nowMs,
+                ms -> task -> after(ms, task));
         context = new ShardContext(
                 cluster.scheduler::nanoTime,
                 gossip.clock(),

@@ -49,6 +49,32 @@ class SiteLossTest {
         assertThat(sites.seenAt(1, fromMs, fromMs + 10_000).p99Ms()).isLessThan(3_000);
     }
 
+    @Test
+    void aSiteWhoseNodesBootTogetherLeavesTheWorkersAlone() {
+        assertThatTheWorkersStayIfASiteBoots(0);
+    }
+
+    @Test
+    @KnownBug("returning-site-restarts-workers")
+    void soDoesOneWhoseNodesBootASecondApart() {
+        assertThatTheWorkersStayIfASiteBoots(1_000);
+    }
+
+    private static void assertThatTheWorkersStayIfASiteBoots(long apartMs) {
+        var sites = new Sites(SEED, "abcabc", 30, 10, true);
+        sites.cluster.host(2).reboot();
+        sites.cluster.host(5).reboot();
+        sites.runFor(10_000);
+        var before = sites.workers();
+
+        sites.restart(2);
+        sites.runFor(apartMs);
+        sites.restart(5);
+        sites.runFor(1_500 - apartMs);
+
+        assertThat(sites.workers()).isEqualTo(before);
+    }
+
     @ParameterizedTest(name = "nodes {1} and {2} of {0}")
     @CsvSource({"abcabc,1,4", "abcabc,2,5", "aabbcc,1,2", "aabbcc,5,6", "abcabc,1,2", "aaaaaa,2,3"})
     void everyReaderIsBackWithTheNewWorkers(String layout, int one, int other) {

@@ -29,6 +29,19 @@ public final class Comparison implements Callable<Integer> {
     private static final Map<String, String> THRIFTY =
             Map.of("streams.job.partitions", "3", "streams.num.stream.threads", "1");
 
+    /**
+     * For runs with no fault. A cold first step can outlast the timeouts that make a failover quick, and the task then
+     * starts again and again. See journal/kafka-peer.md.
+     */
+    private static final Map<String, String> PATIENT = Map.of(
+            "streams.producer.transaction.timeout.ms", "60000",
+            "streams.producer.max.block.ms", "60000",
+            "streams.consumer.session.timeout.ms", "45000",
+            "streams.default.api.timeout.ms", "60000",
+            "streams.request.timeout.ms", "30000",
+            "broker.broker.session.timeout.ms", "9000",
+            "broker.replica.lag.time.max.ms", "30000");
+
     private enum Side {
         HARBOR("Harbor Watch"),
         KAFKA("Kafka Streams, tuned for latency"),
@@ -59,7 +72,7 @@ public final class Comparison implements Callable<Integer> {
     @Option(names = "--steady", description = "Seconds measured before the fault.")
     private int steadyS = 20;
 
-    @Option(names = "--fault", description = "Seconds after the fault; 0 for no fault.")
+    @Option(names = "--fault", description = "Seconds after the fault; 0 for no fault, and long timeouts in the peer.")
     private int faultS = 20;
 
     @Option(names = "--cores", description = "For the servers, as taskset lists them.")
@@ -110,6 +123,7 @@ public final class Comparison implements Callable<Integer> {
 
     private Contender contender(Side side) {
         var settings = new LinkedHashMap<String, String>(side == Side.KAFKA_THRIFTY ? THRIFTY : Map.of());
+        settings.putAll(faultS == 0 ? PATIENT : Map.of());
         settings.putAll(changes);
         return side == Side.HARBOR ? new HarborWatch(Path.of("./harbor-watch")) : new KafkaPeer(new Tuning(settings));
     }

@@ -92,7 +92,7 @@ public final class IngestEndpoints implements Endpoints {
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
         CompletableFuture<Outcome> submit(
-                int sender, Observations batch, long waitedMs, boolean isResent, long deadline);
+                int sender, Observations batch, int atSenderMs, long waitedMs, boolean isResent, long deadline);
     }
 
     /** What shows bearings to screens. */
@@ -175,17 +175,16 @@ public final class IngestEndpoints implements Endpoints {
         return request.request().headers().contains(Thinning.HEADER);
     }
 
-    private static long deadlineOf(RoutingContext request) {
-        String text = request.request().getHeader(ObservationFormat.DEADLINE_HEADER);
+    private static long millisecondsIn(RoutingContext request, String header, long ifAbsent) {
+        String text = request.request().getHeader(header);
         if (text == null) {
-            return ObservationFormat.NO_DEADLINE;
+            return ifAbsent;
         }
-        Long deadline = Longs.tryParse(text);
-        if (deadline == null) {
-            throw new ApiException(
-                    400, ObservationFormat.DEADLINE_HEADER + " must be a whole number of milliseconds since 1970");
+        Long ms = Longs.tryParse(text);
+        if (ms == null) {
+            throw new ApiException(400, header + " must be a whole number of milliseconds");
         }
-        return deadline;
+        return ms;
     }
 
     /** For a client that is about to refuse reports itself. */
@@ -206,6 +205,7 @@ public final class IngestEndpoints implements Endpoints {
         private final int sender;
         private final Lane lane;
         private final long deadline;
+        private final int atSenderMs;
         private final int bodyBytes;
         private final UnknownKeys unknown;
         private final MemoryBudget.Claim memory;
@@ -226,7 +226,8 @@ public final class IngestEndpoints implements Endpoints {
             this.request = request;
             eventLoop = request.vertx().getOrCreateContext();
             sender = Senders.idOf(request);
-            deadline = deadlineOf(request);
+            deadline = millisecondsIn(request, ObservationFormat.DEADLINE_HEADER, ObservationFormat.NO_DEADLINE);
+            atSenderMs = Math.clamp(millisecondsIn(request, ObservationFormat.WAITED_HEADER, 0), 0, Integer.MAX_VALUE);
             unknown = Params.unknownKeys(request);
             byte[] bytes = Params.takeBody(request);
             bodyBytes = bytes.length;
@@ -433,8 +434,8 @@ public final class IngestEndpoints implements Endpoints {
             if (batch.size() == 0) {
                 return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
             }
-            CompletableFuture<Outcome> outcome =
-                    workers.submit(sender, batch, windows.nowMs() - arrivedAtMs, isResent(request), deadline);
+            CompletableFuture<Outcome> outcome = workers.submit(
+                    sender, batch, atSenderMs, windows.nowMs() - arrivedAtMs, isResent(request), deadline);
             var _ = ended.thenRun(() -> {
                 if (!outcome.isDone()
                         && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {

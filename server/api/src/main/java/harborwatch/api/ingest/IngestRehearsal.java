@@ -77,7 +77,7 @@ public final class IngestRehearsal {
         var metrics = new PrometheusRegistry();
         var outcome = new Outcome(List.of(new Outcome.Refusal(0, Verdict.OVERLOAD, 0)));
         var ingest = new IngestEndpoints(
-                (_, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
+                (_, _, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
                 () -> false,
                 new SensorLedger(limits.sensors(), InstantSource.system()),

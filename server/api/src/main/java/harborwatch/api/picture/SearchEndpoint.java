@@ -102,7 +102,7 @@ public final class SearchEndpoint implements Endpoints {
         }
         var named = CompletableFuture.supplyAsync(() -> named(text), THREADS.of(request));
         request.addEndHandler(_ -> named.cancel(false));
-        var past = named.thenCompose(matches -> past(new History.Search(query, matches, sought)));
+        // History is asked last. A track that ended between its answer and the picture's would be in neither.
         TrackReplies.workOn(
                 request,
                 picture.matching(query, sought),
@@ -110,7 +110,7 @@ public final class SearchEndpoint implements Endpoints {
                 tracks -> tracks.search(text, sought),
                 now -> Replies.when(
                         request,
-                        past,
+                        named.thenCompose(matches -> past(new History.Search(query, matches, sought))),
                         before -> Replies.bytes(request, "application/json", json(text, limit, now, before))));
     }
 

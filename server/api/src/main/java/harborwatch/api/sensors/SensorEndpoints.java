@@ -48,6 +48,9 @@ public final class SensorEndpoints implements Endpoints {
     private static final String MUTED = SensorMemory.MUTED;
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 700;
+    // What a report says of its node. One of 0.13.0 says neither.
+    private static final int LACKS_ROOM = 1;
+    private static final int HAS_JUST_STARTED = 2;
 
     private record Judged(
             @JsonUnwrapped SensorHealth health, @Nullable Long silentAfterMs, List<String> faults, boolean muted) {}
@@ -68,6 +71,7 @@ public final class SensorEndpoints implements Endpoints {
     private final FeedBoard feeds;
     private final Supplier<List<Integer>> nodeIds;
     private final Supplier<List<SensorEstimate>> localEstimates;
+    private final long startedMs;
     private CompletableFuture<Reply> latest =
             CompletableFuture.completedFuture(new Reply(0, List.of(), List.of(), null));
     private volatile List<Judged> watched = List.of();
@@ -84,6 +88,7 @@ public final class SensorEndpoints implements Endpoints {
             PrometheusRegistry metrics) {
         alarm = new SensorAlarm(desk);
         this.ledger = ledger;
+        startedMs = ledger.now();
         this.feeds = feeds;
         this.peers = peers;
         this.registry = registry;
@@ -221,23 +226,28 @@ public final class SensorEndpoints implements Endpoints {
             out.putString(estimate.sensor()).putFloat(estimate.weight()).putFloat(estimate.clockOffsetMs());
             out.putFloat(estimate.rangeBiasM()).putFloat(estimate.bearingBiasDeg());
         }
-        return out.putByte(ledger.lacksSome() ? 1 : 0).view();
+        boolean hasJustStarted = Math.abs(ledger.now() - startedMs) < 3 * SensorAlarm.WATCH_MS;
+        return out.putByte((ledger.lacksSome() ? LACKS_ROOM : 0) | (hasJustStarted ? HAS_JUST_STARTED : 0))
+                .view();
     }
 
     private Reply combine(Map<Integer, CompletableFuture<Optional<ByteBuffer>>> reports) {
         var tallies = new TreeMap<String, SensorTally>();
         var estimates = new HashMap<String, List<SensorEstimate>>();
         var missing = new ArrayList<Integer>();
-        boolean hasMore = false;
+        int flags = 0;
         for (var report : reports.entrySet()) {
             Optional<ByteBuffer> bytes = report.getValue().join().filter(SensorEndpoints::isReadable);
             if (bytes.isPresent()) {
-                hasMore |= read(bytes.get(), tallies, estimates);
+                flags |= read(bytes.get(), tallies, estimates);
             } else {
                 missing.add(report.getKey());
             }
         }
         long now = ledger.now();
+        if (!missing.isEmpty() || (flags & HAS_JUST_STARTED) != 0) {
+            alarm.noteLoss(now);
+        }
         Map<String, SensorHabits> known = memory.habits(now);
         Set<String> muted = registry.table(MUTED).keySet();
         known.forEach((sensor, habits) -> {
@@ -253,7 +263,7 @@ public final class SensorEndpoints implements Endpoints {
             List<String> faults = habits == null || muted.contains(sensor) ? List.of() : habits.faults(health);
             sensors.add(new Judged(health, habits == null ? null : habits.silenceMs(), faults, muted.contains(sensor)));
         });
-        return new Reply(now, missing, sensors, hasMore ? true : null);
+        return new Reply(now, missing, sensors, (flags & LACKS_ROOM) != 0 ? true : null);
     }
 
     /** One that is not must spoil none of the others. */
@@ -266,8 +276,8 @@ public final class SensorEndpoints implements Endpoints {
         }
     }
 
-    /** True if the node has had no room for some sensors. One of 0.13.0 does not say. */
-    private static boolean read(
+    /** Returns what it says of its node. */
+    private static int read(
             ByteBuffer report, Map<String, SensorTally> tallies, Map<String, List<SensorEstimate>> estimates) {
         var in = new ByteReader(report).expectVersion("a node's report on sensors", VERSION);
         for (int left = in.getCount(); left > 0; left--) {
@@ -280,6 +290,6 @@ public final class SensorEndpoints implements Endpoints {
                     .computeIfAbsent(estimate.sensor(), sensor -> new ArrayList<>())
                     .add(estimate);
         }
-        return in.remaining() > 0 && in.getByte() != 0;
+        return in.remaining() > 0 ? in.getByte() : 0;
     }
 }

@@ -173,6 +173,14 @@ public final class ZoneEndpoints implements Endpoints {
     }
 
     private CompletableFuture<?> write(RoutingContext request, Map<String, String> puts, Set<String> removals) {
+        Precondition condition = Precondition.of(request, Shelf::unstamped);
+        return trimmer.write(puts, rows -> attempt(request, condition, rows, removals))
+                .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
+    }
+
+    /** A second one may come much later, when its sender has given up and made a newer change elsewhere. */
+    private CompletableFuture<Void> attempt(
+            RoutingContext request, Precondition condition, Map<String, String> puts, Set<String> removals) {
         Routes.checkBeforeChange(request);
         Map<String, String> table = registry.table(Tables.ORDERS);
         long added =
@@ -180,13 +188,11 @@ public final class ZoneEndpoints implements Endpoints {
         if (added > 0 && table.size() + added > MOST_ORDERS) {
             throw new ApiException(409, "a cluster holds at most " + MOST_ORDERS + " zones and watch lists");
         }
-        Precondition condition = Precondition.of(request, Shelf::unstamped);
         LOG.info(
                 "orders-written token={} put={} deleted={}",
                 Routes.caller(request).id(),
                 puts.keySet(),
                 removals);
-        return trimmer.write(puts, rows -> condition.update(registry, Tables.ORDERS, rows, removals))
-                .thenCompose(_ -> desk.submit(List.of(new AlertCommand.Heed(editions.newestVersion()))));
+        return condition.update(registry, Tables.ORDERS, puts, removals);
     }
 }

@@ -178,7 +178,7 @@ paths:
                       required: [id, url, up]
                       properties: {id: {type: integer}, url: {type: string}, up: {type: boolean}}
                   workers: {type: array, items: {type: integer}, description: 'A node for each shard, or 0.'}
-                  now: {type: integer, format: int64, description: 'The cluster''s time, for deadlines. It is absent at level 1, and while the node does not know it.'}
+                  now: {type: integer, format: int64, description: 'The cluster''s time, for deadlines. It is absent while the node does not know it.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/cells:
     get:

@@ -49,7 +49,8 @@ paths:
       summary: Saves up to 10,000 observations
       parameters:
         - {name: Harbor-Resent, in: header, schema: {type: string}, description: An earlier attempt may have saved these.}
-        - {name: Harbor-Deadline, in: header, schema: {type: integer, format: int64}, description: 'After this time by the cluster''s clock, only distress is saved, and other new reports are `expired`. At level 1 they get `overload`, and `/v1/routes` has no `now`.'}
+        - {name: Harbor-Waited, in: header, schema: {type: integer, format: int64}, description: 'The milliseconds since these were first due to be sent. A busy worker counts up to 2,000 of them toward the 3 s in which it must publish or refuse.'}
+        - {name: Harbor-Deadline, in: header, schema: {type: integer, format: int64}, description: 'After this time by the cluster''s clock, only distress is saved, and other new reports are `expired`.'}
       requestBody:
         required: true
         content:

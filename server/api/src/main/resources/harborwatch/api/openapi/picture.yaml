@@ -7,8 +7,7 @@ paths:
         A cursor line comes at once, after each batch, and at least every second. Act on a batch when its cursor
         arrives. When the stream ends, resume from the last cursor, on any node.
         Several clients can share the stream by `shards`; a cursor can be narrowed, but not widened. A cursor that the
-        logs no longer reach gets 410, or 503 for up to 15 minutes while a replica that may have it is away. At level 1,
-        over 200 tracks that wait for a lost shard hold back the whole stream.
+        logs no longer reach gets 410, or 503 for up to 15 minutes while a replica that may have it is away.
       parameters:
         - {name: after, in: query, description: A cursor to resume from., schema: {type: string}}
         - {name: version, in: query, description: 'Of the binary form. 2 is about a quarter of the size, and 3 adds `heard`, `seen` and `parted`.', schema: {type: integer, minimum: 1, maximum: 3, default: 1}}

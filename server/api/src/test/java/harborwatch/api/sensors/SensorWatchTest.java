@@ -33,6 +33,7 @@ public class SensorWatchTest implements Peers {
     private final AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
     private volatile Set<Integer> reachable = Set.of(1, 2, 3);
     private volatile Set<String> dead = Set.of();
+    private volatile int flagsOfNode2;
 
     private final FakeNode registry = new FakeNode();
     private final PrometheusRegistry metrics = new PrometheusRegistry();
@@ -64,6 +65,28 @@ public class SensorWatchTest implements Peers {
         }
 
         assertThat(dead).containsExactly("radar");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stays, 50", "dies, 55", "restarts, 55"})
+    void aSilenceIsNotCalledEarlyThoughTheLastReportIsLostWithItsNode(String fate, int calledAtS) {
+        long lastAskedMs = nowMs.get() + 60_000;
+        for (; nowMs.get() < lastAskedMs; nowMs.addAndGet(SensorAlarm.WATCH_MS)) {
+            sensors.watch(2);
+            reportAndWatch();
+        }
+        reportAndWatch();
+        // Whatever it hears from now on is lost, unless it stays.
+        reachable = fate.equals("dies") ? Set.of(1, 3) : reachable;
+
+        while (dead.isEmpty() && nowMs.get() < lastAskedMs + 100_000) {
+            nowMs.addAndGet(SensorAlarm.WATCH_MS);
+            flagsOfNode2 = fate.equals("restarts") && nowMs.get() < lastAskedMs + 15_000 ? 2 : 0;
+            sensors.watch(2);
+            sensors.judge().join();
+        }
+
+        assertThat(nowMs.get() - lastAskedMs).isEqualTo(1000L * calledAtS);
     }
 
     @Test
@@ -162,7 +185,9 @@ public class SensorWatchTest implements Peers {
         var report = new ByteWriter().putByte(1);
         (node == 2 ? ofNode2 : ledger()).write(report);
         return reachable.contains(node)
-                ? CompletableFuture.completedFuture(report.putVarint(0).view())
+                ? CompletableFuture.completedFuture(report.putVarint(0)
+                        .putByte(node == 2 ? flagsOfNode2 : 0)
+                        .view())
                 : CompletableFuture.failedFuture(new IOException("the link is down"));
     }
 

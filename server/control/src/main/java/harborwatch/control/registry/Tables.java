@@ -20,6 +20,9 @@ public final class Tables {
     /** Zones and watch lists. */
     public static final String ORDERS = "orders";
 
+    /** These decide which tokens work. */
+    public static final Set<String> OF_TOKENS = Set.of(TOKENS, FOUNDING_TOKEN, REVOKED_FOUNDING_TOKENS);
+
     /** A change to these waits behind no other table's, and each node saves it at once. */
     public static final Set<String> URGENT = Set.of(TOKENS, FOUNDING_TOKEN, REVOKED_FOUNDING_TOKENS, NODE_KEYS, LEVELS);
 

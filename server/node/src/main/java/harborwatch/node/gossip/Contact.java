@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Notices when this node may have missed a decision, because it was paused or cut off. It is in touch while it hears the
  * controller's majority. After a start, a pause or a cut, its copy of the cluster's state is current only once
- * the controller's leader has confirmed it: all the nodes that it hears may have copies as old. Without the controller, a
+ * the controller's leader has confirmed it: all the nodes that it hears may have copies as old. It stays so for the term of a
+ * {@link ControllerLease}. Without the controller, a
  * {@link MajorityLease} does for both. Thread-safe.
  */
 public final class Contact implements Freshness {
@@ -39,6 +40,7 @@ public final class Contact implements Freshness {
     private static final long SEEK_LEASE_AFTER_MS = 600;
 
     private final Gossip gossip;
+    private final ControllerLease controllersLease;
     private final MajorityLease lease;
     private final StateCopy copy;
     private final Supplier<CompletableFuture<Void>> sync;
@@ -64,6 +66,7 @@ public final class Contact implements Freshness {
     public Contact(
             Gossip gossip,
             StateCopy copy,
+            ControllerLease controllersLease,
             MajorityLease lease,
             Supplier<CompletableFuture<Void>> sync,
             boolean servesInMinority,
@@ -71,6 +74,7 @@ public final class Contact implements Freshness {
             LongFunction<Executor> afterMs) {
         this.gossip = gossip;
         this.copy = copy;
+        this.controllersLease = controllersLease;
         this.lease = lease;
         this.sync = sync;
         this.servesInMinority = servesInMinority;
@@ -83,7 +87,10 @@ public final class Contact implements Freshness {
     /** To be called with each heartbeat. */
     public synchronized void review() {
         long nowMs = monotonicMs.getAsLong();
+        controllersLease.renew();
+        boolean isRunningOut = controllersLease.leftMs() < DOWN_AFTER_MS;
         if (!isConfirmed()
+                || isRunningOut
                 || !part(node -> gossip.silentForMs(node) < SEEK_LEASE_AFTER_MS).holdsController()) {
             lease.renew();
         }
@@ -107,7 +114,7 @@ public final class Contact implements Freshness {
         cutOff = !inTouch;
         withoutController = !withController;
         reviewedAtMs = nowMs;
-        if ((!isConfirmed() || copy.hasRival()) && inTouch && confirming.isDone()) {
+        if ((!isConfirmed() || isRunningOut || copy.hasRival()) && inTouch && confirming.isDone()) {
             confirming = confirm();
         }
     }
@@ -115,8 +122,10 @@ public final class Contact implements Freshness {
     @Override
     public CompletableFuture<Void> confirm() {
         long before = absences;
+        long askedAtMs = monotonicMs.getAsLong();
         return sync.get().thenRun(() -> {
             lease.onConfirmed();
+            controllersLease.extendFrom(askedAtMs);
             confirmedAbsences.accumulateAndGet(before, Math::max);
         });
     }
@@ -126,7 +135,9 @@ public final class Contact implements Freshness {
         // In this order, since a node goes from cut off, through catching up, to being confirmed.
         return !isCutOff()
                 && catchingUpForMs() == 0
-                && ((!withoutController && isConfirmed()) || lease.holds() || (servesInMinority && !hearsController()));
+                && ((!withoutController && isConfirmed() && controllersLease.leftMs() > 0)
+                        || lease.holds()
+                        || (servesInMinority && !hearsController()));
     }
 
     /** Whether the controller's leader has confirmed this node's copy since the node was last away. */
@@ -235,6 +246,7 @@ public final class Contact implements Freshness {
     /**
      * Any log's majority counts against the silent nodes, though most parts that hold no more stop serving. They may
      * serve in a minority, or count the members by an older list. But no log can move without its majority.
+     * A replica of the controller that has caught up since may have given a lease just before.
      */
     private Confirmation confirmation(List<Integer> silent, long version) {
         List<Integer> unconfirmed =
@@ -242,6 +254,7 @@ public final class Contact implements Freshness {
         return new Confirmation(
                 unconfirmed,
                 part(unconfirmed::contains).holdsSomeLog()
+                        || (!unconfirmed.isEmpty() && part(silent::contains).holdsController())
                         || unconfirmed.stream().anyMatch(gossip::isUp));
     }
 

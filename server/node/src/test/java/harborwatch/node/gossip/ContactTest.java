@@ -18,6 +18,7 @@ import harborwatch.model.Levels;
 import harborwatch.node.FakeNetwork;
 import harborwatch.services.access.Confirmation;
 import harborwatch.stream.cluster.ClusterLevel;
+import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
 import harborwatch.testing.KnownBug;
 import java.io.IOException;
@@ -119,16 +120,45 @@ final class ContactTest {
     }
 
     @Test
-    @KnownBug("held-heartbeats-outlast-a-revocation")
     void aNodeThatOnlyHearsStopsBeforeARevocationIsConfirmed() {
         start(3);
         reaches = (from, to) -> from != 3 || to == 3;
         CompletableFuture<Confirmation> revoked = revokeOn(1);
         pass(Contact.LONGEST_UNAWARE_MS + Gossip.BEAT_EVERY_MS);
 
-        assertThat(revoked.getNow(null).equals(new Confirmation(List.of(3), true))
-                        || !node(3).contact.isCurrent())
-                .isTrue();
+        assertThat(revoked).isCompletedWithValue(new Confirmation(List.of(3), false));
+        assertThat(node(3).contact.isCurrent()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tokens", "founding-token", "revoked-founding-tokens"})
+    void aNodeThatCannotFetchServesUntilTheTokensChange(String table) {
+        start(3);
+        nodes.forEach(node ->
+                node.peers.respond("state", (_, _) -> CompletableFuture.failedFuture(new IOException("too slow"))));
+        for (int id = 1; id <= 2; id++) {
+            node(id).copy.apply(new Entry(0, new Change.TableEdit("zones", Map.of("large", ""), Set.of())));
+        }
+        pass(10_000);
+        assertThat(node(3).contact.isCurrent()).isTrue();
+
+        for (int id = 1; id <= 2; id++) {
+            node(id).copy.apply(new Entry(1, new Change.TableEdit(table, Map.of("hash", "!"), Set.of())));
+        }
+        pass(Contact.LONGEST_UNAWARE_MS);
+        assertThat(node(3).contact.isCurrent()).isFalse();
+    }
+
+    @Test
+    void anUpgradeNeedsNoAnswersFromOlderNodes() {
+        levels = new Levels(Levels.THIRD, Levels.THIRD);
+        start(3);
+        leader = 0;
+        nodes.forEach(node -> node.peers.respond(
+                Lane.HEARTBEAT.channel("tokens-version"),
+                (_, _) -> CompletableFuture.failedFuture(new IOException("unknown"))));
+        pass(10_000);
+        assertThat(nodes).allMatch(node -> node.contact.isCurrent());
     }
 
     @Test
@@ -330,7 +360,7 @@ final class ContactTest {
     }
 
     private CompletableFuture<Confirmation> revokeOn(int id) {
-        node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of(), Set.of("hash"))));
+        node(id).copy.apply(new Entry(0, new Change.TableEdit("tokens", Map.of("hash", "!"), Set.of())));
         return node(id).contact.reachAll();
     }
 
@@ -376,6 +406,7 @@ final class ContactTest {
             var contact = new Contact(
                     gossip,
                     copy,
+                    new ControllerLease(peers, copy, witness, ClusterLevel.unsaved(levels), () -> nowMs),
                     new MajorityLease(peers, copy, witness, ClusterLevel.unsaved(levels), () -> nowMs),
                     () -> sync(member.id()),
                     servesInMinority,

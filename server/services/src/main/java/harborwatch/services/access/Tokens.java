@@ -2,6 +2,7 @@ package harborwatch.services.access;
 
 import static harborwatch.control.registry.Tables.ENDED_SESSIONS;
 import static harborwatch.control.registry.Tables.FOUNDING_TOKEN;
+import static harborwatch.control.registry.Tables.OF_TOKENS;
 import static harborwatch.control.registry.Tables.REVOKED_FOUNDING_TOKENS;
 import static harborwatch.control.registry.Tables.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -239,7 +240,7 @@ public final class Tokens {
 
     /** Calls {@code listener}, which must not block, after each change. */
     public void watch(Runnable listener) {
-        List.of(TOKENS, REVOKED_FOUNDING_TOKENS, FOUNDING_TOKEN).forEach(table -> registry.watch(table, listener));
+        OF_TOKENS.forEach(table -> registry.watch(table, listener));
     }
 
     private CompletableFuture<Confirmation> revoke(Grant grant, List<Expected> expected) {

@@ -5,8 +5,10 @@ import harborwatch.services.sensors.FeedHealth.Trouble;
 import harborwatch.stream.gateway.AlertDesk;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,11 @@ public final class SensorAlarm {
     /** Two of a feed's intervals. */
     private static final long REPORTED_WITHIN_MS = 10_000;
 
+    /** A node takes with it what it has heard since it was last asked. */
+    private static final long LOST_WITH_A_NODE_MS = WATCH_MS + 1_000;
+
     private final AlertDesk desk;
+    private final NavigableSet<Long> lossesMs = new TreeSet<>();
     private long listenedMs;
     private long listeningSinceMs;
 
@@ -40,13 +46,20 @@ public final class SensorAlarm {
         listeningSinceMs = nowMs;
     }
 
+    /** Some node does not answer, or has only just started. */
+    public synchronized void noteLoss(long nowMs) {
+        lossesMs.removeIf(atMs -> Math.abs(nowMs - atMs) > 2 * DEAD_AFTER_MS);
+        lossesMs.add(nowMs - nowMs % WATCH_MS + WATCH_MS);
+    }
+
     /** Each call says all, so one that fails needs no repeat. */
     public void tell(Stream<SensorHealth> silent, Map<String, SensorHealth> all, List<FeedHealth> feeds, long nowMs) {
         if (!hasListenedLongEnough(nowMs)) {
             return;
         }
         var lastHeard = new TreeMap<String, Long>();
-        silent.forEach(sensor -> lastHeard.put(sensor.sensor(), nowMs - silenceOf(sensor)));
+        silent.filter(sensor -> isSurelyDead(nowMs - silenceOf(sensor), nowMs))
+                .forEach(sensor -> lastHeard.put(sensor.sensor(), nowMs - silenceOf(sensor)));
         var reasons = new TreeMap<String, String>();
         // One cause has one alert: that of its only sensor, or else its own in place of those of the sensors that it
         // has silenced.
@@ -63,6 +76,12 @@ public final class SensorAlarm {
         }
         lastHeard.values().removeIf(heardMs -> nowMs - heardMs <= DEAD_AFTER_MS);
         var _ = desk.submit(List.of(new DeadSensors(lastHeard, reasons)));
+    }
+
+    /** A loss that comes later changes nothing, so that no alert is taken back. */
+    private synchronized boolean isSurelyDead(long heardMs, long nowMs) {
+        return nowMs - heardMs > DEAD_AFTER_MS + LOST_WITH_A_NODE_MS
+                || lossesMs.subSet(heardMs, heardMs + DEAD_AFTER_MS).isEmpty();
     }
 
     private synchronized boolean hasListenedLongEnough(long nowMs) {

@@ -52,7 +52,7 @@ public final class Editions implements Supplier<Edition> {
         this(copy::get, onChange -> copy.listen((_, _) -> onChange.run()), names, clock);
     }
 
-    Editions(Supplier<ClusterState> state, Consumer<Runnable> listen, Names names, InstantSource clock) {
+    public Editions(Supplier<ClusterState> state, Consumer<Runnable> listen, Names names, InstantSource clock) {
         this.clock = clock;
         this.names = names;
         this.state = state;

@@ -38,14 +38,18 @@ public final class FormerShapeTrimmer {
         this.book = book;
     }
 
-    /** Trimming follows each write, and may lag. So a write that finds no room waits for it, and is tried once more. */
+    /**
+     * Trimming follows each write, and may lag. So a write that is refused waits for it, and is tried once more. Only the controller
+     * knew how much room there was: this node's copy may be older than that, or trimmed since.
+     */
     public CompletableFuture<Void> write(
             Map<String, String> puts, Function<Map<String, String>, CompletableFuture<Void>> update) {
         return update.apply(puts)
-                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof Refusal && isRoomShort()
+                .exceptionallyCompose(failure -> isRefusal(failure)
                         ? registry.sync()
                                 .thenCompose(_ -> trim())
-                                .thenComposeAsync(_ -> update.apply(Editions.withoutFormerShapes(puts)))
+                                .thenComposeAsync(
+                                        _ -> update.apply(isRoomShort() ? Editions.withoutFormerShapes(puts) : puts))
                         : CompletableFuture.failedFuture(failure))
                 .whenComplete((_, _) -> {
                     var _ = trim();
@@ -61,6 +65,10 @@ public final class FormerShapeTrimmer {
                             LOG.info("former-shapes-kept reason=\"{}\"", failure.getMessage());
                             return null;
                         });
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return Throwables.getRootCause(failure) instanceof Refusal;
     }
 
     private boolean isRoomShort() {
@@ -90,7 +98,11 @@ public final class FormerShapeTrimmer {
                     chars += value.length();
                 }
             }
-            registry.update(Tables.ORDERS, puts, Set.of(), unchanged).join();
+            // If one has come, the next zones make room instead.
+            registry.update(Tables.ORDERS, puts, Set.of(), unchanged)
+                    .exceptionallyCompose(
+                            failure -> isRefusal(failure) ? registry.sync() : CompletableFuture.failedFuture(failure))
+                    .join();
         }
     }
 }

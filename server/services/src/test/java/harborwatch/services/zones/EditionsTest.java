@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.DeflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -90,21 +91,8 @@ final class EditionsTest {
     @Test
     void soDoThoseOfOtherZonesTheOldestFirst() {
         var registry = new FakeNode();
-        var rows = new HashMap<String, String>();
-        // Each fills a change of its own.
-        byte[] noise = new byte[2 << 20];
-        new Random(1).nextBytes(noise);
-        String padded = feature(600, "")
-                .replace("\"rules", "\"note\":\"" + Base64.getEncoder().encodeToString(noise) + "\",\"rules");
-        for (String id : List.of("older", "newer")) {
-            nowMs += 1_000;
-            rows.put("zone/" + id, editions.pack(Shelf.ZONES, id, Json.MAPPER.readTree(padded), pack(500, "", null)));
-        }
-        var book = new Rulebook(
-                rows.entrySet().stream()
-                        .map(row -> Shelf.orderOf(row.getKey(), row.getValue()))
-                        .toList(),
-                Names.NONE);
+        Map<String, String> rows = largeRedrawnZones();
+        Rulebook book = bookOf(rows);
         var trimmer = new FormerShapeTrimmer(registry, () -> book);
         registry.update(Tables.ORDERS, rows, Set.of()).join();
         trimmer.trim().join();
@@ -145,6 +133,54 @@ final class EditionsTest {
     }
 
     @Test
+    void aPutIsTriedAgainIfRoomWasMadeJustAfterItsRefusal() {
+        var registry = new FakeNode();
+        var isFirst = new AtomicBoolean(true);
+        Map<String, String> redrawn = Map.of(KEY, pack(600, "", pack(500, "", null)));
+
+        new FormerShapeTrimmer(registry, editions::newestBook)
+                .write(
+                        redrawn,
+                        puts -> isFirst.getAndSet(false)
+                                ? CompletableFuture.failedFuture(new Refusal("there is no room"))
+                                : registry.update(Tables.ORDERS, puts, Set.of()))
+                .join();
+
+        assertThat(registry.table(Tables.ORDERS)).isEqualTo(redrawn);
+    }
+
+    @Test
+    void trimmingGoesOnPastAZoneThatIsPutMeanwhile() throws InterruptedException {
+        var registry = new FakeNode();
+        Map<String, String> rows = largeRedrawnZones();
+        registry.update(Tables.ORDERS, rows, Set.of()).join();
+        registry.update(
+                        Tables.ORDERS,
+                        Map.of("list/full", "x".repeat(Registry.MAX_CHARS_OF_ORDERS - Editions.MOST_CHARS_OF_A_PUT)),
+                        Set.of())
+                .join();
+        String putMeanwhile = pack(700, "", null);
+        var commit = new CompletableFuture<Void>();
+        registry.commit = commit;
+
+        CompletableFuture<Void> trimmed = new FormerShapeTrimmer(registry, () -> bookOf(rows)).trim();
+        while (commit.getNumberOfDependents() == 0) {
+            Thread.sleep(5);
+        }
+        registry.commit = CompletableFuture.allOf();
+        registry.update(Tables.ORDERS, Map.of("zone/older", putMeanwhile), Set.of())
+                .join();
+        commit.complete(null);
+        trimmed.join();
+
+        assertThat(registry.table(Tables.ORDERS).get("zone/older")).isSameAs(putMeanwhile);
+        assertThat(zoneOf(registry.table(Tables.ORDERS).get("zone/newer"))
+                        .history()
+                        .formerShapes())
+                .isEmpty();
+    }
+
+    @Test
     void aZoneThatANodeOfTheLastReleasePutsIsDatedAsItComes() throws IOException, InterruptedException {
         for (int version = 2; version <= 3; version++) {
             nowMs = START_MS + version;
@@ -164,6 +200,28 @@ final class EditionsTest {
         assertThat(zone.history().formerShapes())
                 .extracting(FormerShape::untilMs)
                 .containsExactly(START_MS + 3);
+    }
+
+    private Map<String, String> largeRedrawnZones() {
+        var rows = new HashMap<String, String>();
+        // Each fills a change of its own.
+        byte[] noise = new byte[2 << 20];
+        new Random(1).nextBytes(noise);
+        String padded = feature(600, "")
+                .replace("\"rules", "\"note\":\"" + Base64.getEncoder().encodeToString(noise) + "\",\"rules");
+        for (String id : List.of("older", "newer")) {
+            nowMs += 1_000;
+            rows.put("zone/" + id, editions.pack(Shelf.ZONES, id, Json.MAPPER.readTree(padded), pack(500, "", null)));
+        }
+        return rows;
+    }
+
+    private static Rulebook bookOf(Map<String, String> rows) {
+        return new Rulebook(
+                rows.entrySet().stream()
+                        .map(row -> Shelf.orderOf(row.getKey(), row.getValue()))
+                        .toList(),
+                Names.NONE);
     }
 
     private static ClusterState stateWith(long version, Map<String, String> orders) {

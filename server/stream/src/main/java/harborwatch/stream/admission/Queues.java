@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 /** The batches that wait for a worker, in a queue for each sender. */
 final class Queues {
     private static final long SHORTEST_TIMEOUT_MS = 1_200;
+    /** So a worker with no queue, and room on its links, still takes what a broken link has held up. Nobody would gain by a refusal. */
+    private static final long MOST_AT_SENDER_MS = 2_000;
+
     private static final long FORGET_SENDER_AFTER_MS = 10_000;
 
     static final class Waiting {
@@ -31,7 +34,10 @@ final class Queues {
             this.order = order;
             boolean seemsResent = batch.heldUpMs > SHORTEST_TIMEOUT_MS && batch.heldUpMs < Demand.STALE_AFTER_MS;
             isResent = seemsResent || batch.submit.isResent();
-            sinceMs = batch.arrivedAtMs - (seemsResent && !batch.submit.isResent() ? batch.heldUpMs : 0);
+            sinceMs = batch.arrivedAtMs
+                    - (seemsResent && !batch.submit.isResent()
+                            ? batch.heldUpMs
+                            : Math.min(batch.submit.atSenderMs(), MOST_AT_SENDER_MS));
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Fills one step from the senders' queues, in turn. A row has one deadline, which counts from its socket and which {@link Shortfall}
+ * Fills one step from the senders' queues, in turn. A row has one deadline, which counts from its first send and which {@link Shortfall}
  * sets. It is refused if it cannot be on the screens by then, or if {@link Triage} has thinned it out.
  *
  * <p>That is decided before its sender can have given up. A refusal that nobody hears leaves the row in doubt, so it would be sent

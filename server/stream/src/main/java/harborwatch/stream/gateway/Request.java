@@ -21,6 +21,7 @@ final class Request {
     /** The caller's, by the cluster's clock. */
     final long deadline;
 
+    final int atSenderMs;
     final long arrivedAtMs;
     final long givenUpAtMs;
     final ObservationIds sought;
@@ -32,9 +33,17 @@ final class Request {
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
     private int openParts;
 
-    Request(int sender, boolean isResent, long deadline, long arrivedAtMs, long givenUpAtMs, ObservationIds sought) {
+    Request(
+            int sender,
+            boolean isResent,
+            long deadline,
+            int atSenderMs,
+            long arrivedAtMs,
+            long givenUpAtMs,
+            ObservationIds sought) {
         this.isResent = isResent;
         this.sought = sought;
+        this.atSenderMs = atSenderMs;
         this.arrivedAtMs = arrivedAtMs;
         this.sender = sender;
         this.deadline = deadline;

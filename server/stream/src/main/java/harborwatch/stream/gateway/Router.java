@@ -95,7 +95,7 @@ public final class Router {
 
     /** For a batch that has only just come. */
     public CompletableFuture<Outcome> submit(int sender, Observations batch) {
-        return submit(sender, batch, 0, false, NO_DEADLINE);
+        return submit(sender, batch, 0, 0, false, NO_DEADLINE);
     }
 
     /**
@@ -103,12 +103,13 @@ public final class Router {
      * attempts are made.
      *
      * @param sender the same on every node for one sender: see {@link Submit}
+     * @param atSenderMs see {@link Submit}
      * @param waitedMs since the batch reached this node's socket
      * @param isResent see {@link Submit}
      * @param deadline see {@link Submit}
      */
     public CompletableFuture<Outcome> submit(
-            int sender, Observations batch, long waitedMs, boolean isResent, long deadline) {
+            int sender, Observations batch, int atSenderMs, long waitedMs, boolean isResent, long deadline) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -118,7 +119,13 @@ public final class Router {
             rows[row] = row;
         }
         var request = new Request(
-                sender, isResent, deadline, nowMs() - waitedMs, nowMs() + PATIENCE_MS, new ObservationIds());
+                sender,
+                isResent,
+                deadline,
+                atSenderMs,
+                nowMs() - waitedMs,
+                nowMs() + PATIENCE_MS,
+                new ObservationIds());
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, Part.NO_DOUBT);
         start(request, whole.split(directory.cells().ownersOf(leaves)));
         CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
@@ -229,7 +236,7 @@ public final class Router {
     }
 
     private CompletableFuture<Answered> ask(int shard, ObservationIds sought) {
-        var request = new Request(Submit.UNKNOWN_SENDER, false, NO_DEADLINE, nowMs(), nowMs() + PATIENCE_MS, sought);
+        var request = new Request(Submit.UNKNOWN_SENDER, false, NO_DEADLINE, 0, nowMs(), nowMs() + PATIENCE_MS, sought);
         start(request, List.of(Part.empty(request, shard)));
         return request.result.thenApply(Request.Result::lastAnswer);
     }
@@ -264,6 +271,7 @@ public final class Router {
                             part.request().sender,
                             part.request().isResent,
                             part.request().deadline,
+                            part.request().atSenderMs,
                             (int) (now - part.request().arrivedAtMs),
                             now,
                             part.observations(),

@@ -42,6 +42,7 @@ public sealed interface Message {
      * @param sender tells apart those between whom an overloaded worker shares its time
      * @param isResent whether their sender knows no outcome of an earlier request
      * @param deadline the last log time at which any but distress may be saved
+     * @param atSenderMs how long they had been at their sender, as far as it says
      * @param waitedMs how long they have been at their gateway
      * @param sentAtMs by the gateway's monotonic clock
      * @param leaves each row's leaf cell, which the router has already worked out
@@ -55,6 +56,7 @@ public sealed interface Message {
             int sender,
             boolean isResent,
             long deadline,
+            int atSenderMs,
             int waitedMs,
             long sentAtMs,
             Observations observations,

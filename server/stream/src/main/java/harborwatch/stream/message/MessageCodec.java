@@ -47,7 +47,7 @@ public final class MessageCodec {
                 out.putLongs(m.leaves(), rows);
                 out.putVarint(m.epoch()).putInt(m.sender()).putByte(m.isResent() ? 1 : 0);
                 out.putInt(m.waitedMs()).putLong(m.sentAtMs());
-                m.sought().write(out).putLong(m.deadline());
+                m.sought().write(out).putLong(m.deadline()).putVarint(m.atSenderMs());
             }
             case Inquiry m -> {
                 out.putByte('I').putVarint(m.shard()).putVarint(m.replyNode());
@@ -177,6 +177,8 @@ public final class MessageCodec {
         long sentAtMs = in.getLong();
         ObservationIds sought = ObservationIds.read(in);
         long deadline = in.getLong();
+        // 0.13.0 neither writes nor reads it.
+        int atSenderMs = in.remaining() == 0 ? 0 : in.getVarintAsInt();
         return new Submit(
                 shard,
                 replyNode,
@@ -185,6 +187,7 @@ public final class MessageCodec {
                 sender,
                 isResent,
                 deadline,
+                atSenderMs,
                 waitedMs,
                 sentAtMs,
                 observations,

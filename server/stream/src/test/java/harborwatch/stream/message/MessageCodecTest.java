@@ -10,11 +10,19 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     private final ByteBuffer bytes = MessageCodec.encode(
-            new Submit(3, 1, 9, 5, -42, true, 123, 7, 8, new Observations(), new long[0], new ObservationIds()));
+            new Submit(3, 1, 9, 5, -42, true, 123, 900, 7, 8, new Observations(), new long[0], new ObservationIds()));
 
     @Test
     void aSubmitHasADeadline() {
         assertThat(((Submit) MessageCodec.decode(bytes)).deadline()).isEqualTo(123);
+    }
+
+    @Test
+    void aSubmitTellsTheWaitAtItsSenderUnlessItIsOfTheLastRelease() {
+        assertThat(((Submit) MessageCodec.decode(bytes.duplicate())).atSenderMs())
+                .isEqualTo(900);
+        assertThat(((Submit) MessageCodec.decode(bytes.limit(bytes.limit() - 2))).atSenderMs())
+                .isZero();
     }
 
     @Test

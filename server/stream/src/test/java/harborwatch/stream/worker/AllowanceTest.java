@@ -68,7 +68,7 @@ class AllowanceTest {
             rows.identity[row] = identity;
         }
         var submit = new Submit(
-                0, 1, seq, 1, 1, false, NO_DEADLINE, 0, nowMs, rows, Cells.leavesOf(rows), new ObservationIds());
+                0, 1, seq, 1, 1, false, NO_DEADLINE, 0, 0, nowMs, rows, Cells.leavesOf(rows), new ObservationIds());
         intake.add(submit, new ObservationIds(), nowMs, nowMs);
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plain senders, which give up on a request after 1.5 s and then send it again until it is saved. */
 class ImpatientSenderTest {
@@ -59,6 +60,42 @@ class ImpatientSenderTest {
 
         assertThat(moved.saved).isEqualTo(saved);
         assertThat(moved.refused()).isEqualTo(3_000 - saved);
+    }
+
+    /** A cold node was silent for a moment, so all that a client had under way comes again, with much of its time gone. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 1_500, 2_000})
+    void aNewWorkerRefusesWhatHasWaitedTooLongAtItsSenderToBePublishedInTime(int atSenderMs) {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(500, 0, 1).at(0);
+        rig.run(1_000);
+
+        coast.atSenderMs = atSenderMs;
+        Observations underWay = plots(coast, 40_000, rig.shard.nowMs - atSenderMs);
+        for (int from = 0; from < underWay.size(); from += 1_000) {
+            var request = new Observations();
+            request.addAll(underWay, from, from + 1_000);
+            coast.submit(request, true);
+        }
+        rig.run(4_000);
+
+        assertThat(coast.savedLate).isZero();
+        assertThat(coast.saved).isGreaterThan((2_000L - atSenderMs) * LoadRig.CAPACITY / 1_000);
+        assertThat(coast.saved + coast.refusedByWorker).isEqualTo(underWay.size());
+    }
+
+    @Test
+    void aWorkerWithNoQueueTakesWhatABrokenLinkHasHeldUp() {
+        var rig = new LoadRig(1);
+        Feed coast = rig.feed(500, 0, 1);
+        Feed ship = rig.feed(500, 0, 1).at(0);
+        rig.run(10_000);
+
+        ship.atSenderMs = 5_000;
+        ship.submit(plots(coast, 3_000, rig.shard.nowMs - ship.atSenderMs), true);
+        rig.run(2_000);
+
+        assertThat(ship.saved).isEqualTo(3_000);
     }
 
     private static Observations plots(Feed feed, int count, long time) {

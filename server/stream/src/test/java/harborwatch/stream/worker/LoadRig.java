@@ -108,6 +108,9 @@ public final class LoadRig {
         public double turnMs = 2_500;
         public long ageMs;
         long deadline = NO_DEADLINE;
+        /** What its requests have waited before they are sent. */
+        int atSenderMs;
+
         int longestUploadMs;
         /** That of its first ship, if it gives fixes. */
         public int mmsi;
@@ -235,16 +238,17 @@ public final class LoadRig {
         void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
             long sentAtMs = nowMs - waitedMs;
             unansweredSinceMs.add(sentAtMs);
-            var _ = router.submit(sender, batch, waitedMs, isResent, deadline).whenComplete((outcome, failure) -> {
-                int refused = failure == null ? outcome.refusals().size() : batch.size();
-                onServedShare.accept(1 - (double) refused / batch.size());
-                lastAnswer = failure == null ? outcome : lastAnswer;
-                saved += batch.size() - refused;
-                savedLate += nowMs - sentAtMs > 3_000 ? batch.size() - refused : 0;
-                refusedByWorker += refused;
-                refusedUnheard += nowMs - sentAtMs > patienceMs ? refused : 0;
-                onAnswer(sentAtMs);
-            });
+            var _ = router.submit(sender, batch, atSenderMs, waitedMs, isResent, deadline)
+                    .whenComplete((outcome, failure) -> {
+                        int refused = failure == null ? outcome.refusals().size() : batch.size();
+                        onServedShare.accept(1 - (double) refused / batch.size());
+                        lastAnswer = failure == null ? outcome : lastAnswer;
+                        saved += batch.size() - refused;
+                        savedLate += nowMs - sentAtMs + atSenderMs > 3_000 ? batch.size() - refused : 0;
+                        refusedByWorker += refused;
+                        refusedUnheard += nowMs - sentAtMs > patienceMs ? refused : 0;
+                        onAnswer(sentAtMs);
+                    });
         }
 
         private void onAnswer(long sentAtMs) {

@@ -85,7 +85,7 @@ class UrgentBatchesTest {
         rig.replica.onLeader(TERM + 1);
         Observations rows = rig.reports("radar", 1, 1, 0);
         var late = new Submit(
-                0, 1, 2, TERM, 0, false, NO_DEADLINE, 0, 0, rows, Cells.leavesOf(rows), new ObservationIds());
+                0, 1, 2, TERM, 0, false, NO_DEADLINE, 0, 0, 0, rows, Cells.leavesOf(rows), new ObservationIds());
 
         rig.replica.receive(late);
 

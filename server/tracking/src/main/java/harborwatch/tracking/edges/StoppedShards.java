@@ -70,7 +70,7 @@ public final class StoppedShards {
                                 lastStoppedAwakeMs.getOrDefault(shard, Long.MIN_VALUE) > clock.awakeMs() - withinMs);
     }
 
-    /** Call it when a track is first live. */
+    /** Call it when a track is first proven. */
     public void findOrigin(Track track) {
         int before = track.custody.cameFrom;
         track.custody.cameFrom = Track.NONE;

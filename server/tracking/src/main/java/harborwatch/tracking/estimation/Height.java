@@ -176,6 +176,11 @@ public final class Height {
         trackedMs = Math.max(trackedMs, atMs);
     }
 
+    /** Call it for a flight. Its gate sweeps over ships, so plots that put it at their height show no more than one plot does. */
+    public void doubtIfAtSea() {
+        isLone |= !isCraftsOwn() && !differ(this, SURFACE);
+    }
+
     /** Takes in a measurement, unless that is old, or of another source that is no better. */
     public void update(Height measured) {
         boolean isOwn = hasSourceOf(measured);

@@ -14,8 +14,10 @@ import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,8 @@ public final class Reacquisition {
     private static final long SEARCH_MS = 60_000;
     /** Elimination ends sooner, while every rival is still there. */
     private static final long ELIMINATION_MS = 45_000;
+    /** A pair that is still in doubt after this time is wrong once in twenty when it at last seems sure. */
+    private static final long VOUCHING_MS = 30_000;
     /** It stays on the screen until most ships have new tracks. */
     private static final long SHOWN_MS = 3_000;
     /** More looks at the same ships would only give chance more tries. */
@@ -40,7 +44,7 @@ public final class Reacquisition {
     /** The ghosts of a round have come after this time. */
     private static final long GHOSTS_COME_MS = 1_500;
 
-    private static final double ODDS_TO_VOUCH = 400;
+    private static final double ODDS_TO_VOUCH = 200;
     /** A younger track may have strayed among its neighbours' plots, and its velocity with it. */
     private static final long YOUNG_MS = 20_000;
 
@@ -52,6 +56,11 @@ public final class Reacquisition {
 
     private static final double ODDS_TO_SUGGEST = 1.5;
     private static final double UNEXPLAINED = 0.5;
+    // A ship in company may have moved over to a track that is this near to her course, and to her velocity.
+    private static final double MOVED_OVER_M = 250;
+    private static final double SAME_VELOCITY_MPS = 1.5;
+    /** Of all the ships that a new track may be, the share that its own must have, however the others are explained. */
+    private static final double LEAST_OWN_SHARE = 0.9;
 
     private static final int PASSES = 2;
 
@@ -80,10 +89,38 @@ public final class Reacquisition {
         double weights;
         /** It is paired with one that nothing else accounts for. */
         boolean hasLooseEnd;
+        /** The one that it is more likely paired with than not. */
+        @Nullable
+        Entrant match;
+        /** Those of the other side that are near its course, and move as it does. */
+        final List<Entrant> company = new ArrayList<>(0);
+
+        boolean mayBeDisplaced;
 
         Entrant(Track track, MadeGood motion) {
             this.track = track;
             this.motion = motion;
+        }
+
+        /** A track whose filter is at odds with its trail may have gone from one ship to another. */
+        boolean isSettled() {
+            return motion.differsByMps(MadeGood.ofFilter(track)) < track.errMps;
+        }
+
+        /**
+         * If ships in company have each moved over to the next one's place, all fit well but the first, who seems to have vanished, and
+         * the last track, which seems a stranger's. From one of those, this marks the others of its side that can be on such a chain.
+         */
+        void displaceCompany() {
+            var displaced = new ArrayDeque<>(List.of(this));
+            while (!displaced.isEmpty()) {
+                for (Entrant other : displaced.remove().company) {
+                    if (other.match != null && !other.match.mayBeDisplaced) {
+                        other.match.mayBeDisplaced = true;
+                        displaced.add(other.match);
+                    }
+                }
+            }
         }
     }
 
@@ -97,17 +134,27 @@ public final class Reacquisition {
 
         double toNewcomer;
 
-        Pairing(Entrant ship, Entrant newcomer, double steady, double turned) {
+        Pairing(Entrant ship, Entrant newcomer, Voyage voyage) {
             this.ship = ship;
             this.newcomer = newcomer;
-            weight = toShip = steady + turned;
-            steadyShare = steady / (steady + turned);
+            weight = toShip = voyage.steady + voyage.turned;
+            steadyShare = voyage.steady / weight;
+            if (voyage.missM() < MOVED_OVER_M
+                    && ship.motion.differsByMps(newcomer.motion)
+                            < SAME_VELOCITY_MPS + 2 * Math.sqrt(newcomer.motion.variance())) {
+                ship.company.add(newcomer);
+                newcomer.company.add(ship);
+            }
             ship.sum += weight;
             ship.weights += weight;
             newcomer.weights += weight;
         }
 
         void noteLooseEnds() {
+            if (odds() > 1) {
+                ship.match = newcomer;
+                newcomer.match = ship;
+            }
             if (odds() < ODDS_TO_VOUCH) {
                 newcomer.hasLooseEnd |=
                         Tracing.isUnderWay(ship.track) && !ship.track.hasIdentity() && ship.sum - toShip < UNEXPLAINED;
@@ -118,7 +165,10 @@ public final class Reacquisition {
         /** If a ship near by has vanished and a stranger has come, two have done what the model calls rare, and its odds are no proof. */
         boolean isSure() {
             return odds() > (newcomer.track.spanMs() < YOUNG_MS ? ODDS_WHILE_YOUNG : ODDS_TO_VOUCH)
+                    && weight > LEAST_OWN_SHARE * newcomer.weights
                     && steadyShare > LEAST_STEADY_SHARE
+                    && newcomer.isSettled()
+                    && !(ship.mayBeDisplaced && newcomer.mayBeDisplaced)
                     && !(ship.hasLooseEnd && newcomer.hasLooseEnd);
         }
 
@@ -180,7 +230,17 @@ public final class Reacquisition {
             List<Pairing> pairings = pair(ships, newcomers);
             propagate(pairings);
             pairings.forEach(Pairing::noteLooseEnds);
-            pairings.forEach(this::decide);
+            Stream.concat(ships.stream(), newcomers.stream().filter(one -> one.track.isOnScreen()))
+                    .filter(one -> one.match == null)
+                    .forEach(Entrant::displaceCompany);
+            // On cold nodes, reports flow only some time after the workers are back. Most new tracks begin then.
+            long reportsBackMs = newcomers.stream()
+                    .mapToLong(one -> one.track.birthMs)
+                    .sorted()
+                    .skip(newcomers.size() / 4)
+                    .findFirst()
+                    .orElse(0);
+            pairings.forEach(one -> decide(one, reportsBackMs));
         }
     }
 
@@ -243,7 +303,7 @@ public final class Reacquisition {
                 List<Entrant> there = byTile.getOrDefault(tiles.getLong(tile), List.of());
                 for (Entrant newcomer : there) {
                     if (voyage.weigh(ship.track, ship.motion, newcomer.track, newcomer.motion)) {
-                        pairings.add(new Pairing(ship, newcomer, voyage.steady, voyage.turned));
+                        pairings.add(new Pairing(ship, newcomer, voyage));
                     }
                 }
                 pairs += there.size();
@@ -271,7 +331,7 @@ public final class Reacquisition {
         }
     }
 
-    private void decide(Pairing pairing) {
+    private void decide(Pairing pairing, long reportsBackMs) {
         Track heir = pairing.newcomer.track;
         Track lost = pairing.ship.track;
         double odds = pairing.odds();
@@ -284,7 +344,10 @@ public final class Reacquisition {
         }
         boolean isSure = lost.isSuppressed()
                 ? pairing.isLeftOver() && mayBeItsBoat(heir, lost)
-                : pairing.isSure() && heir.isOnScreen() && Tracing.isUnderWay(lost);
+                : pairing.isSure()
+                        && heir.isOnScreen()
+                        && Tracing.isUnderWay(lost)
+                        && (heir.timeMs - reportsBackMs < VOUCHING_MS || isJustBack(heir, lost, VOUCHING_MS));
         if (isSure && isWanted(lost)) {
             resume(lost, heir);
         } else if (heir.isOnScreen()) {
@@ -294,13 +357,21 @@ public final class Reacquisition {
 
     /** Elimination proves nothing until every shard around has had time to find its own ships. */
     private boolean mayBeItsBoat(Track heir, Track dormant) {
-        long backMs = Math.max(clock.outage().untilMs(), dormant.timeMs + dormant.downtimeMs);
+        long backMs = backMs(dormant);
         long findingMs = (long) (Dormancy.HITS_TO_RESUME * dormant.usualGapMs);
         return heir.birthMs < backMs + Dormancy.SOON_AFTER_MS
                 && heir.timeMs - backMs >= findingMs
                 && !wasAnyShardStopped(heir, findingMs)
-                && (heir.timeMs - backMs < ELIMINATION_MS || wasAnyShardStopped(heir, ELIMINATION_MS))
+                && isJustBack(heir, dormant, ELIMINATION_MS)
                 && Dormancy.isWithinItsRun(heir, dormant);
+    }
+
+    private long backMs(Track lost) {
+        return Math.max(clock.outage().untilMs(), lost.timeMs + lost.downtimeMs);
+    }
+
+    private boolean isJustBack(Track heir, Track lost, long withinMs) {
+        return heir.timeMs - backMs(lost) < withinMs || wasAnyShardStopped(heir, withinMs);
     }
 
     private boolean wasAnyShardStopped(Track near, long withinMs) {

@@ -12,26 +12,28 @@ import harborwatch.tracking.track.Track;
  */
 final class Voyage {
     /** A density, for a square metre and a square of a metre a second. */
-    private static final double STRANGER = 2e-11;
+    private static final double STRANGER = 1e-11;
 
     // The shares of ships that hold their course, give way on it, turn, and change their speed too.
     private static final double HOLDING = 0.5;
     private static final double GIVING_WAY = 0.15;
     private static final double TURNING = 0.3;
-    private static final double CHANGING_SPEED = 0.015;
+    private static final double CHANGING_SPEED = 0.005;
     // How the velocity of the first two wanders, in m2/s3.
-    private static final double HOLDING_NOISE = 0.0003;
-    private static final double GIVING_WAY_NOISE = 0.04;
+    private static final double HOLDING_NOISE = 0.0007;
+    private static final double GIVING_WAY_NOISE = 0.016;
+
+    // Of those that hold it, the shares whose filter knew better than the trail, before and after.
+    private static final double FILTER_BEFORE = 0.15;
+    private static final double FILTER_AFTER = 0.4;
 
     /** Of those that turn. */
-    private static final double TURNING_ONCE = 0.7;
+    private static final double TURNING_ONCE = 0.95;
     /** A turn takes time, and so leaves a ship this share of its whole effect off the line that a sudden one would. */
-    private static final double BEND_SHARE = 0.1;
+    private static final double BEND_SHARE = 0.07;
 
     private static final double LEAST_BEND_M = 20;
-    private static final double SAME_SPEED_MPS = 0.5;
-    /** A new track's velocity is a mean, so it is compared where that begins. */
-    private static final long LONGEST_MEAN_MS = 30_000;
+    private static final double SAME_SPEED_MPS = 1.5;
 
     private static final double FAST_SHIP_MPS = 15;
     /** A ship at rest gets under way, and one under way speeds up. */
@@ -48,6 +50,7 @@ final class Voyage {
     double turned;
 
     private final Offset miss = new Offset();
+    private final Offset run = new Offset();
     private double partingEastMps;
     private double partingNorthMps;
 
@@ -66,35 +69,38 @@ final class Voyage {
     /** Returns false if she cannot have come there. */
     boolean weigh(Track ship, MadeGood before, Track found, MadeGood after) {
         double reachM = reachM(ship, found.timeMs);
-        miss.between(ship.latE7, ship.lonE7, found.latE7, found.lonE7);
-        if (square(miss.east) + square(miss.north) > square(reachM)
+        run.between(ship.latE7, ship.lonE7, found.latE7, found.lonE7);
+        if (square(run.east) + square(run.north) > square(reachM)
                 || found.birthMs <= ship.timeMs
                 || ship.differsInNatureFrom(found)) {
             return false;
         }
         double seconds = (found.timeMs - ship.timeMs) * 1e-3;
-        miss.east -= before.eastMps() * seconds;
-        miss.north -= before.northMps() * seconds;
-        partingEastMps = after.eastMps() - before.eastMps();
-        partingNorthMps = after.northMps() - before.northMps();
-        double bothVariances = before.variance() + after.variance();
+        double placeVariance = square(ship.errM) + square(found.errM);
+        steady = HOLDING
+                * (FILTER_BEFORE * onCourse(seconds, placeVariance, MadeGood.ofFilter(ship), after, HOLDING_NOISE)
+                        + FILTER_AFTER
+                                * onCourse(seconds, placeVariance, before, MadeGood.ofFilter(found), HOLDING_NOISE)
+                        + (1 - FILTER_BEFORE - FILTER_AFTER)
+                                * onCourse(seconds, placeVariance, before, after, HOLDING_NOISE))
+                / STRANGER;
+        double gaveWay = GIVING_WAY * onCourse(seconds, placeVariance, before, after, GIVING_WAY_NOISE);
 
+        double bothVariances = before.variance() + after.variance();
         double variance = square(SAME_SPEED_MPS) + bothVariances;
         double atHerSpeed = Math.exp(-square(after.speedMps() - before.speedMps()) / (2 * variance))
                 / (Math.sqrt(2 * Math.PI * variance) * 2 * Math.PI * Math.max(after.speedMps(), 1));
         double anywhere = 1 / (Math.PI * square(reachM));
         double there = TURNING_ONCE * afterOneTurn(seconds, bothVariances) + (1 - TURNING_ONCE) * anywhere;
-        turned = (TURNING * atHerSpeed * there + CHANGING_SPEED * anywhere / (Math.PI * square(FAST_SHIP_MPS)))
-                / STRANGER;
-
-        double backS = Math.min(found.spanMs(), LONGEST_MEAN_MS) * 1e-3;
-        miss.east -= partingEastMps * backS;
-        miss.north -= partingNorthMps * backS;
-        double placeVariance = square(ship.errM) + square(found.errM);
-        steady = (HOLDING * onCourse(seconds - backS, placeVariance, before, after, HOLDING_NOISE)
-                        + GIVING_WAY * onCourse(seconds - backS, placeVariance, before, after, GIVING_WAY_NOISE))
-                / STRANGER;
+        turned =
+                (gaveWay + TURNING * atHerSpeed * there + CHANGING_SPEED * anywhere / (Math.PI * square(FAST_SHIP_MPS)))
+                        / STRANGER;
         return true;
+    }
+
+    /** How far the last pair's track is from where her course has led. */
+    double missM() {
+        return miss.length();
     }
 
     /** One turn leaves a ship on the line from where her old velocity leads to where her new one would. */
@@ -110,8 +116,12 @@ final class Voyage {
                 / (2 * Math.PI * variance + Math.sqrt(2 * Math.PI * variance * lengthM2));
     }
 
-    /** A model of nearly constant velocity, alike on both axes. */
+    /** A model of nearly constant velocity, alike on both axes. It leaves the miss and the parting for {@link #afterOneTurn}. */
     private double onCourse(double seconds, double placeVariance, MadeGood before, MadeGood after, double noise) {
+        miss.east = run.east - before.eastMps() * seconds;
+        miss.north = run.north - before.northMps() * seconds;
+        partingEastMps = after.eastMps() - before.eastMps();
+        partingNorthMps = after.northMps() - before.northMps();
         double xx = placeVariance + (before.variance() + noise * seconds / 3) * square(seconds);
         double xv = (before.variance() + noise * seconds / 2) * seconds;
         double vv = before.variance() + after.variance() + noise * seconds;

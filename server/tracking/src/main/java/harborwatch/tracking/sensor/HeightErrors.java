@@ -52,7 +52,8 @@ public final class HeightErrors {
     }
 
     /** Sets a report's {@link Report#height}. */
-    void measure(Report report, float statedM, Height into) {
+    void measure(Report report, Height into) {
+        float statedM = report.statedAltErrorM;
         boolean isStated = !Float.isNaN(statedM);
         float leastBiasM = isStated ? 0 : UNSTATED_BIAS_SHARE * report.altM;
         if (report.hasIdentity()) {
@@ -68,7 +69,11 @@ public final class HeightErrors {
     }
 
     /** From a plot's height, and that of the live track which has taken it. */
-    public void learnScatter(Height measured, boolean isStated, Height expected) {
+    public void learnScatter(Report plot, Height measured, Height expected) {
+        // A scan is read before any of it is learnt from. Judged by the error of that time, all its plots would step
+        // the same way.
+        measure(plot, measured);
+        boolean isStated = !Float.isNaN(plot.statedAltErrorM);
         // Until its error is learnt, a sensor that states none is no track's best source.
         if (expected.hasSourceOf(measured) || !isStated) {
             (isStated ? understatement : unstatedM)

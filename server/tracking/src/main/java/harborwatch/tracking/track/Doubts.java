@@ -1,5 +1,7 @@
 package harborwatch.tracking.track;
 
+import harborwatch.model.Kind;
+
 /** What reviews have gathered for and against showing a {@link Track}. The common plot touches none of it. */
 public final class Doubts {
     public static final float ALONE_M = 1_000;
@@ -27,6 +29,9 @@ public final class Doubts {
     public long hiddenAwakeMs = Long.MIN_VALUE;
 
     public long doubtedAwakeMs = Long.MIN_VALUE;
+
+    /** What one plot has said that it is, while its kind is unknown. It is not in the row. */
+    public Kind claimedKind = Kind.UNKNOWN;
 
     public boolean mayLieInConvoy = true;
 

@@ -7,8 +7,8 @@ import harborwatch.tracking.geometry.Offset;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The best guess at the velocity of a ship that holds her course, with the variance along each axis. A filter's allows for a turn that
- * has just begun, so the mean along her trail is two or three times as good. No trail outlives a takeover, so a nameless ship's row has it.
+ * A guess at the velocity of a ship that holds her course, with the variance along each axis. A filter's allows for a turn that
+ * has just begun, so a line along her trail is about twice as good. No trail outlives a takeover, so a nameless ship's row has it.
  */
 public record MadeGood(double eastMps, double northMps, double variance) {
     private static final int LONGEST_MS = 40_000;
@@ -16,51 +16,84 @@ public record MadeGood(double eastMps, double northMps, double variance) {
     private static final int SHORTEST_KEPT_MS = 20_000;
     private static final double KEPT_S = 25;
     /** Of the error that a filter states, the share that a steady ship's has. */
-    private static final double FILTERS_SHARE = 0.45;
-    /** A filter that is this many such errors from the mean has seen a turn. */
-    private static final double TURNED_ERRORS = 4;
+    private static final double FILTERS_SHARE = 0.25;
+    /** A new track may have begun among its neighbours' plots. Each further fit heeds less the waypoints that lay off the last. */
+    private static final int FITS = 3;
 
     public static MadeGood of(Track track) {
         Doubts kept = track.doubts;
-        MadeGood mean = alongTrail(track, SHORTEST_MS);
-        if (kept.madeGoodEastMps != 0 && (mean == null || track.isIdInDoubt)) {
-            mean = new MadeGood(kept.madeGoodEastMps, kept.madeGoodNorthMps, 2 * square(track.errM / KEPT_S));
+        MadeGood line = alongTrail(track, SHORTEST_MS, FITS);
+        if (kept.madeGoodEastMps != 0 && (line == null || track.isIdInDoubt)) {
+            line = new MadeGood(kept.madeGoodEastMps, kept.madeGoodNorthMps, 2 * square(track.errM / KEPT_S));
         }
-        var filters = new MadeGood(track.eastMps, track.northMps, square(FILTERS_SHARE * track.errMps));
-        return mean != null
-                        && mean.variance < filters.variance
-                        && square(mean.eastMps - filters.eastMps) + square(mean.northMps - filters.northMps)
-                                < square(TURNED_ERRORS) * filters.variance
-                ? mean
-                : filters;
+        return line != null ? line : ofFilter(track);
+    }
+
+    /** The better guess if she has just turned, or her trail has another's plots. */
+    public static MadeGood ofFilter(Track track) {
+        return new MadeGood(track.eastMps, track.northMps, square(FILTERS_SHARE * track.errMps));
     }
 
     public static void keep(Track track, Fields fields) {
         Doubts kept = track.doubts;
         boolean isWanted = fields.isReading() || (!track.hasIdentity() && track.speedSquared() > 1);
-        MadeGood mean = isWanted && !fields.isReading() ? alongTrail(track, SHORTEST_KEPT_MS) : null;
+        MadeGood line = isWanted && !fields.isReading() ? alongTrail(track, SHORTEST_KEPT_MS, 1) : null;
         kept.madeGoodEastMps =
-                fields.real(mean != null ? (float) mean.eastMps : isWanted ? kept.madeGoodEastMps : 0, 0);
+                fields.real(line != null ? (float) line.eastMps : isWanted ? kept.madeGoodEastMps : 0, 0);
         kept.madeGoodNorthMps =
-                fields.real(mean != null ? (float) mean.northMps : isWanted ? kept.madeGoodNorthMps : 0, 0);
+                fields.real(line != null ? (float) line.northMps : isWanted ? kept.madeGoodNorthMps : 0, 0);
     }
 
     public double speedMps() {
         return Math.sqrt(square(eastMps) + square(northMps));
     }
 
-    private static @Nullable MadeGood alongTrail(Track track, int shortestMs) {
+    public double differsByMps(MadeGood other) {
+        return Math.sqrt(square(eastMps - other.eastMps) + square(northMps - other.northMps));
+    }
+
+    /** Weighted least squares, through the waypoints and the present place. */
+    private static @Nullable MadeGood alongTrail(Track track, int shortestMs, int fits) {
         Trail trail = track.trail;
-        MadeGood best = null;
-        for (int point = 0; trail != null && point < trail.size(); point++) {
-            int spanMs = (int) track.timeMs - trail.timeMs(point);
-            double seconds = spanMs * 1e-3;
-            double variance = FILTERS_SHARE * (trail.variance(point) + square(track.errM)) / square(seconds);
-            if (spanMs >= shortestMs && spanMs <= LONGEST_MS && (best == null || variance < best.variance)) {
-                Offset run = new Offset().between(trail.latE7(point), trail.lonE7(point), track.latE7, track.lonE7);
-                best = new MadeGood(run.east / seconds, run.north / seconds, variance);
-            }
+        int first = trail == null ? 0 : trail.before((int) track.timeMs - LONGEST_MS) + 1;
+        if (trail == null || first == trail.size() || (int) track.timeMs - trail.timeMs(first) < shortestMs) {
+            return null;
         }
-        return best;
+        var place = new Offset();
+        double eastM = 0;
+        double northM = 0;
+        var line = new MadeGood(0, 0, 0);
+        for (int fit = 0; fit < fits; fit++) {
+            double weights = 1 / Math.max(square(track.errM), (square(eastM) + square(northM)) / 2);
+            double times = 0;
+            double timesSquared = 0;
+            double easts = 0;
+            double norths = 0;
+            double timedEasts = 0;
+            double timedNorths = 0;
+            for (int point = first; point < trail.size(); point++) {
+                double seconds = (trail.timeMs(point) - (int) track.timeMs) * 1e-3;
+                place.between(track.latE7, track.lonE7, trail.latE7(point), trail.lonE7(point));
+                double missM2 = fit == 0
+                        ? 0
+                        : square(place.east - eastM - line.eastMps * seconds)
+                                + square(place.north - northM - line.northMps * seconds);
+                double weight = 1 / Math.max(trail.variance(point), missM2 / 2);
+                weights += weight;
+                times += weight * seconds;
+                timesSquared += weight * seconds * seconds;
+                easts += weight * place.east;
+                norths += weight * place.north;
+                timedEasts += weight * seconds * place.east;
+                timedNorths += weight * seconds * place.north;
+            }
+            double meanS = times / weights;
+            double spread = timesSquared - times * meanS;
+            line = new MadeGood(
+                    (timedEasts - meanS * easts) / spread, (timedNorths - meanS * norths) / spread, 1 / spread);
+            eastM = easts / weights - line.eastMps * meanS;
+            northM = norths / weights - line.northMps * meanS;
+        }
+        return line.variance > 0 && Double.isFinite(line.variance) ? line : null;
     }
 }

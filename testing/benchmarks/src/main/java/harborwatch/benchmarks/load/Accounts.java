@@ -89,7 +89,8 @@ final class Accounts {
     final SortedMap<Integer, Latency> streamByShard = new TreeMap<>();
     final ScreenWaits screens = new ScreenWaits();
     private final Map<String, Account> bySensor = new HashMap<>();
-    private volatile long startMs;
+    /** Screens open before it is known. */
+    private volatile long startMs = Long.MAX_VALUE;
 
     Accounts(Tape tape, int coasts) {
         for (int coast = 0; coast < coasts; coast++) {

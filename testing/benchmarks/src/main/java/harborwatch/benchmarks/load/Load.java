@@ -133,6 +133,7 @@ public final class Load implements Callable<Integer> {
 
     private final Queue<String> failures = new ConcurrentLinkedQueue<>();
     private final LongAccumulator senderLagMs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator warmLagMs = new LongAccumulator(Math::max, 0);
     private final AtomicLong unanswered = new AtomicLong();
 
     public static void main(String[] arguments) {
@@ -169,12 +170,13 @@ public final class Load implements Callable<Integer> {
             try (HarborClient client = access.clientFrom(0)) {
                 Zones.put(client, tape, coasts, zones, seed);
             }
-            long startMs = System.currentTimeMillis() + LEAD_MS;
-            System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
-            accounts.startAt(startMs);
             Costs costs;
             try (var audience = new Audience(access, accounts, isPlain ? Format.JSON : Format.BINARY, boxes(scenario));
                     var sensors = new PlainSensors(access, insists)) {
+                // Only now, since screens open one after another, and 2,000 take longer than the lead.
+                long startMs = System.currentTimeMillis() + LEAD_MS;
+                System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
+                accounts.startAt(startMs);
                 for (int coast : IntStream.range(0, coasts).toArray()) {
                     Sending sending = isPlain
                             ? plainly(sensors, accounts)
@@ -253,8 +255,8 @@ public final class Load implements Callable<Integer> {
             Observations rows = Tape.play(entry, coast, startMs);
             sleepUntil(startMs + entry.dueMs);
             unanswered.incrementAndGet();
-            Runnable noteLag = () -> senderLagMs.accumulate(
-                    entry.dueMs < warmS * 1000L ? 0 : System.currentTimeMillis() - startMs - entry.dueMs);
+            LongAccumulator lagMs = entry.dueMs < warmS * 1000L ? warmLagMs : senderLagMs;
+            Runnable noteLag = () -> lagMs.accumulate(System.currentTimeMillis() - startMs - entry.dueMs);
             sending.send(rows, entry.dueMs, noteLag, unanswered::decrementAndGet);
         }
     }
@@ -340,6 +342,9 @@ public final class Load implements Callable<Integer> {
                     p99(accounts.stream, seconds),
                     p99(screens, seconds),
                     p99(accounts.accepted, seconds));
+        }
+        if (warmS > 0) {
+            System.out.println("Before second " + warmS + ", the load was offered up to " + warmLagMs + " ms late");
         }
         printSpans(accounts);
         IntPredicate measured = between(warmS, warmS + windowS);

@@ -64,6 +64,15 @@ class ShortfallsTest {
         assertNoLongDouble("hot-spot-jumps", 2_000);
     }
 
+    @KnownBug("frozen-tracks-count-as-doubles")
+    @Test
+    void noObjectCountsAsLiveTwiceWhileAShardIsStopped() {
+        var run = new OfflineRun(Scenarios.named("tessaly", 4_000).withSeed(21), new Partitioning(2, 9)).play(20);
+        run.trackers().stop(0);
+
+        assertThat(run.play(45).score().spells()).noneMatch(spell -> spell.seconds() > 10);
+    }
+
     @KnownBug("large-harbor-misnames-ships")
     @Test
     void namesAreRightInAHarborAsFullAsOneOfTwentyThousand() {

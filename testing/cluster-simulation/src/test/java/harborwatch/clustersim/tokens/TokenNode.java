@@ -4,6 +4,7 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.model.Levels;
 import harborwatch.node.gossip.Contact;
+import harborwatch.node.gossip.ControllerLease;
 import harborwatch.node.gossip.Gossip;
 import harborwatch.node.gossip.MajorityLease;
 import harborwatch.node.gossip.Witness;
@@ -56,6 +57,7 @@ final class TokenNode implements Peers {
         contact = new Contact(
                 gossip,
                 copy,
+                new ControllerLease(this, copy, witness, gossip.directory().level(), world::nowMs),
                 new MajorityLease(this, copy, witness, gossip.directory().level(), world::nowMs),
                 () -> world.ask(this, false),
                 false,

@@ -50,7 +50,6 @@ final class TokenSimulation {
     private final Map<Integer, TokenNode> nodes = new TreeMap<>();
     private final long[][] cutUntilMs;
     private final long[][] lastArrivalMs;
-    private final long[] heardControllerAtMs;
     private final int longestDelayMs;
     private final boolean cutsHoldMessages;
     private long confirmedVersion;
@@ -68,7 +67,6 @@ final class TokenSimulation {
         decided.add(ClusterState.initial(topology));
         cutUntilMs = new long[count + 1][count + 1];
         lastArrivalMs = new long[count + 1][count + 1];
-        heardControllerAtMs = new long[count + 1];
         longestDelayMs = 2 << random.nextInt(6);
         cutsHoldMessages = random.nextBoolean();
         ids.forEach(id -> nodes.put(id, new TokenNode(this, id, decided.getFirst(), OptionalLong.empty())));
@@ -111,7 +109,7 @@ final class TokenSimulation {
 
     private List<Integer> replicasLinkedTo(int id) {
         return replicas.stream()
-                .filter(replica -> node(replica).isRunning() && isLinked(id, replica))
+                .filter(replica -> node(replica).isRunning() && isLinked(id, replica) && isLinked(replica, id))
                 .toList();
     }
 
@@ -152,7 +150,7 @@ final class TokenSimulation {
     private void strike() {
         int lastsMs = random.nextInt(random.nextBoolean() ? 3000 : 10_000);
         int victim = anyOf(ids);
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
             case 0 -> split(someOf(ids, 1 + random.nextInt(ids.size() - 1)), lastsMs);
             case 1 -> split(someOf(replicas, replicas.size() / 2 + 1), lastsMs);
             case 2 -> someOf(ids, random.nextInt(ids.size())).forEach(other -> cut(victim, other, lastsMs));
@@ -164,6 +162,7 @@ final class TokenSimulation {
             case 4 -> restart(victim, lastsMs);
             case 5 -> node(victim).slowUntilMs = nowMs() + lastsMs;
             case 6 -> someOf(ids, random.nextInt(ids.size())).forEach(id -> restart(id, random.nextInt(lastsMs + 1)));
+            case 7 -> mute(victim, lastsMs);
             default -> changeSides();
         }
     }
@@ -196,9 +195,17 @@ final class TokenSimulation {
                 id -> ids.stream().filter(other -> !side.contains(other)).forEach(other -> cut(id, other, lastsMs)));
     }
 
+    /** It still hears the others. */
+    private void mute(int id, int lastsMs) {
+        ids.stream()
+                .filter(other -> other != id)
+                .forEach(other -> cutUntilMs[id][other] = Math.max(cutUntilMs[id][other], nowMs() + lastsMs));
+    }
+
     private void cut(int one, int other, int lastsMs) {
         if (one != other) {
-            cutUntilMs[one][other] = cutUntilMs[other][one] = Math.max(cutUntilMs[one][other], nowMs() + lastsMs);
+            cutUntilMs[one][other] = Math.max(cutUntilMs[one][other], nowMs() + lastsMs);
+            cutUntilMs[other][one] = Math.max(cutUntilMs[other][one], nowMs() + lastsMs);
         }
     }
 
@@ -213,14 +220,9 @@ final class TokenSimulation {
         }
     }
 
-    /** A node that hears the controller and is too slow to fetch is an open bug, "names-stale-on-slow-node". It needs no lease. */
     private void checkRevocations() {
         nodes.forEach((id, node) -> {
-            if (2 * replicas.stream().filter(node.gossip::isUp).count() > replicas.size()) {
-                heardControllerAtMs[id] = nowMs();
-            }
-            boolean isExcused = nowMs() < node.slowUntilMs + 3500 && nowMs() < heardControllerAtMs[id] + 300;
-            if (node.isRunning() && node.copy.get().version() < confirmedVersion && !isExcused) {
+            if (node.isRunning() && node.copy.get().version() < confirmedVersion) {
                 require(!node.contact.isCurrent(), REVOCATION_IS_FINAL, "node " + id + " lacks " + confirmedVersion);
             }
         });

@@ -32,7 +32,11 @@ class TokenSimulationTest {
                 "topology.members().size() / 2)",
                 "topology.members().size() / 2 - 1)",
                 REVOCATION_IS_FINAL),
-        NEED_NOT_CATCH_UP("MajorityLease", " && answer.version <= copy.get().version()", "", REVOCATION_IS_FINAL),
+        TRUSTS_HEARTBEATS_ALONE("Contact", " && controllersLease.leftMs() > 0", "", REVOCATION_IS_FINAL),
+        HOLDS_THE_CONTROLLERS_LEASE_TOO_LONG(
+                "ControllerLease", "askedAtMs + LASTS_MS", "askedAtMs + 2 * LASTS_MS", REVOCATION_IS_FINAL),
+        OVERLOOKS_A_CHANGE_OF_TOKENS("ControllerLease", "tokensVersion = state.version();", "", REVOCATION_IS_FINAL),
+        NEED_NOT_CATCH_UP("Poll", " && answer.version <= copy.get().version()", "", REVOCATION_IS_FINAL),
         HOLDS_THE_LEASE_TOO_LONG(
                 "MajorityLease",
                 "endsAtMs = sinceMs + LASTS_MS",
