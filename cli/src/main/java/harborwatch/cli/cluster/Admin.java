@@ -30,7 +30,7 @@ public record Admin(HarborClient client) implements AutoCloseable {
 
     /** What every node that takes a copy says for a while. A copy that cannot catch up adds why. */
     private static final Pattern TAKING_A_COPY = Pattern.compile(
-            "[^:]+: its disk is new: it must (hear [^;]+|catch up to entry \\d+( \\(and \\d+ more\\))?)");
+            "[^:]+: (its disk is new: it must (hear [^;]+|catch up to entry \\d+)|checking its disk)( \\(and \\d+ more\\))?");
 
     public ClusterStatus status() throws IOException {
         return statusIn(client.get("/v1/cluster"));

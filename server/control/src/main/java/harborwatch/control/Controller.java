@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -71,6 +72,7 @@ public final class Controller implements LogMachine {
      * The world outside the log.
      *
      * @param founding the first topology, should this replica lead an empty log
+     * @param gatherOn completes once enough of some nodes have all the files that no log holds
      */
     public record Context(
             Topology founding,
@@ -78,6 +80,7 @@ public final class Controller implements LogMachine {
             StateCopy copy,
             Supplier<Health> health,
             Workers workers,
+            Function<List<Integer>, CompletableFuture<Void>> gatherOn,
             LongSupplier monotonicMs,
             LongSupplier epochMs) {}
 
@@ -204,6 +207,7 @@ public final class Controller implements LogMachine {
         private final Queue<Waiting> others = new ArrayDeque<>();
         private final Queue<Piece> pieces = new ArrayDeque<>();
         private final Probation probation = new Probation();
+        private final Departures departures = new Departures(context.gatherOn());
         private CellMover cellMover;
         private @Nullable Appended appended;
         private long placedAtMs;
@@ -380,7 +384,8 @@ public final class Controller implements LogMachine {
             }
             if (nowMs - placedAtMs >= PLACE_EVERY_MS) {
                 placedAtMs = nowMs;
-                next = Placer.next(next, context.health().get(), policy);
+                next = Placer.next(
+                        next, context.health().get(), policy, _ -> departures.areSafe(state.topology(), nowMs));
             }
             if (nowMs - spreadAtMs >= SPREAD_EVERY_MS) {
                 spreadAtMs = nowMs;

@@ -13,6 +13,7 @@ import harborwatch.control.state.Change.TableEdit;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
 import harborwatch.control.topology.Member;
+import harborwatch.control.topology.Standing;
 import harborwatch.control.topology.Topology;
 import harborwatch.model.CellSet;
 import harborwatch.model.Cells;
@@ -21,6 +22,7 @@ import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.shard.ShardReport;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -61,6 +63,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
     private final List<Integer> replyBytes = new ArrayList<>();
     private Executor link = Runnable::run;
     private final StateCopy copy = copyOn(1);
+    private CompletableFuture<Void> gathering = CompletableFuture.allOf();
     private long nowMs;
     private Controller controller = controllerBeside(copy);
 
@@ -356,6 +359,7 @@ final class ControllerTest implements ReplicatedLog, Workers {
                         itsCopy,
                         () -> new Health(Map.of(), Map.of(), Map.of()),
                         this,
+                        _ -> gathering,
                         () -> nowMs,
                         () -> 1_800_000_000_000L + nowMs));
     }
@@ -474,6 +478,24 @@ final class ControllerTest implements ReplicatedLog, Workers {
             assertThat(other.get().table("t")).containsEntry("key 0", "of " + changes);
         }
         assertThat(other.get().table("t")).hasSize(500);
+    }
+
+    @Test
+    void aReplacedNodeIsRemovedOnlyOnceTheOthersHaveGatheredItsFiles() {
+        gathering = CompletableFuture.failedFuture(new IOException("still copying"));
+        var _ = controller.submit(new Request.Join(new Member(8, "", "", ""), 0));
+        var _ = controller.submit(new Request.Join(new Member(9, "", "", ""), 8));
+        Runnable pass = () -> {
+            for (int step = 0; step < 30; step++, nowMs += 100) {
+                run();
+            }
+        };
+        pass.run();
+        assertThat(copy.get().topology().standings()).containsEntry(8, Standing.LEAVING);
+
+        gathering = CompletableFuture.allOf();
+        pass.run();
+        assertThat(copy.get().topology().standings()).containsEntry(8, Standing.REMOVED);
     }
 
     @Test

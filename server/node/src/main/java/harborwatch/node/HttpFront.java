@@ -279,7 +279,7 @@ final class HttpFront implements AutoCloseable {
                         clock),
                 new ClusterEndpoints(cluster, clock),
                 new CertificateEndpoint(cluster.peers(), nodeIds, tls::expiry),
-                new AdminEndpoints(cluster, overflow::doWithout),
+                new AdminEndpoints(cluster),
                 new MapEndpoints(chart.geojson(), chart.tiles(), chart.attribution(), chart.isExercise()),
                 new TokenEndpoints(tokens, clock, cluster::knowsTime),
                 new SignInEndpoints(sessions, sectors::leaveAll),
@@ -321,7 +321,7 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(ArchiveKeeper.REVIEW_EVERY_MS, _ -> {
             var _ = oldAlerts.review(clock.millis());
         });
-        vertx.setPeriodic(Overflow.TEND_EVERY_MS, _ -> {
+        vertx.setPeriodic(1, Overflow.TEND_EVERY_MS, _ -> {
             var _ = overflow.tend();
         });
         var outages = new Outages(cluster.controller());

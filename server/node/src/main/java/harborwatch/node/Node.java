@@ -34,6 +34,7 @@ import harborwatch.node.link.PeerLinks;
 import harborwatch.picture.alerts.AlertPicture;
 import harborwatch.services.access.FoundingToken;
 import harborwatch.services.names.NameDirectory;
+import harborwatch.services.overflow.Overflow;
 import harborwatch.services.zones.Editions;
 import harborwatch.storage.LogServer;
 import harborwatch.storage.Retention;
@@ -193,6 +194,7 @@ public final class Node implements Closeable {
                         copy,
                         gossip::health,
                         workers,
+                        data.overflow()::gatherOn,
                         Timers::monotonicMs,
                         gossip.clock()::bestEstimateMs),
                 new NodeMachines.ShardParts(
@@ -380,7 +382,12 @@ public final class Node implements Closeable {
             peers.review(links.nodes(), gossip.neighbours());
             boolean standingBy = stopping || !warmUp.isDone();
             String blank = provenance.waiting();
-            gossip.describe(blank.isEmpty() ? hosting.condition(standingBy) : Condition.STARTING.waitingFor(blank));
+            Condition condition =
+                    blank.isEmpty() ? hosting.condition(standingBy) : Condition.STARTING.waitingFor(blank);
+            gossip.describe(
+                    condition.waiting().isEmpty() && data.overflow().isBehind()
+                            ? condition.waitingFor(Overflow.BEHIND)
+                            : condition);
             gossip.noteReadersLag(data.picture().readersLagMs());
             gossip.beat();
         }

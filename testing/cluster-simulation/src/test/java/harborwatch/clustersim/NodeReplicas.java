@@ -140,6 +140,7 @@ final class NodeReplicas implements LocalReplicas.Host<SimulatedReplica>, Worker
                             process.copy,
                             process.gossip::health,
                             this,
+                            _ -> CompletableFuture.allOf(),
                             process::nowMs,
                             process.gossip.clock()::bestEstimateMs));
             controller = machine;

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import tools.jackson.databind.JsonNode;
 
 /** An admin's changes to the cluster. Each may be repeated safely. */
@@ -27,10 +26,8 @@ public final class AdminEndpoints implements Endpoints {
     private static final long MOVE_TIMEOUT_MS = 12_000;
 
     private final Cluster cluster;
-    private final IntFunction<CompletableFuture<Void>> beforeRemoval;
 
-    public AdminEndpoints(Cluster cluster, IntFunction<CompletableFuture<Void>> beforeRemoval) {
-        this.beforeRemoval = beforeRemoval;
+    public AdminEndpoints(Cluster cluster) {
         this.cluster = cluster;
     }
 
@@ -47,10 +44,7 @@ public final class AdminEndpoints implements Endpoints {
 
     private void setStanding(RoutingContext request, Standing standing) {
         Params.order(request);
-        int node = node(request);
-        CompletableFuture<Void> ready =
-                standing == Standing.LEAVING ? beforeRemoval.apply(node) : CompletableFuture.allOf();
-        replyWithStatus(request, ready.thenCompose(_ -> cluster.submit(new Request.SetStanding(node, standing))));
+        replyWithStatus(request, cluster.submit(new Request.SetStanding(node(request), standing)));
     }
 
     private void recoverUnsafely(RoutingContext request) {

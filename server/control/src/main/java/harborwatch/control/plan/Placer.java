@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which nodes hold each replicated log: enough copies first, then spread over zones, then even over nodes.
@@ -72,11 +73,15 @@ public final class Placer {
             topology = topology.with(founder);
             up.put(founder.id(), Health.WARM_UP_MS);
         }
-        return next(topology, new Health(up, Map.of(), Map.of()), policy);
+        return next(topology, new Health(up, Map.of(), Map.of()), policy, _ -> false);
     }
 
-    /** The next step toward a good placement: an equal topology if there is nothing to do. */
-    public static Topology next(Topology topology, Health health, Policy policy) {
+    /**
+     * The next step toward a good placement: an equal topology if there is nothing to do.
+     *
+     * @param isSpare whether the nodes that stay have all that a leaving node holds beside its logs
+     */
+    public static Topology next(Topology topology, Health health, Policy policy, IntPredicate isSpare) {
         var placer = new Placer(topology, health, policy);
         topology.groups().keySet().forEach(placer::settle);
         topology.groups().keySet().forEach(placer::repair);
@@ -85,7 +90,7 @@ public final class Placer {
             placer.addGroups();
             topology.groups().keySet().forEach(placer::improve);
         }
-        placer.removeEmptyLeavers();
+        placer.removeEmptyLeavers(isSpare);
         return placer.topology;
     }
 
@@ -247,9 +252,10 @@ public final class Placer {
         return better.isPresent();
     }
 
-    private void removeEmptyLeavers() {
+    /** A lost node has nothing to hand on, and one that is only restarting may have. */
+    private void removeEmptyLeavers(IntPredicate isSpare) {
         for (int node : topology.nodesThatAre(Standing.LEAVING)) {
-            if (topology.groupsOn(node).isEmpty()) {
+            if (topology.groupsOn(node).isEmpty() && (isLost(node) || isSpare.test(node))) {
                 topology = topology.with(node, Standing.REMOVED);
             }
         }

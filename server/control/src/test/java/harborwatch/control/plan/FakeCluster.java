@@ -24,6 +24,7 @@ final class FakeCluster {
     final int zones;
     Topology topology;
     long downForMs;
+    boolean hasFilesElsewhere = true;
     int load;
     int copiesMade;
     int handovers;
@@ -41,7 +42,7 @@ final class FakeCluster {
     /** Runs until nothing more is planned, and fails if that never happens. */
     void settle() {
         for (int round = 0; round < MAX_ROUNDS; round++) {
-            Topology next = Placer.next(topology, health(), POLICY);
+            Topology next = Placer.next(topology, health(), POLICY, _ -> hasFilesElsewhere);
             next.groups()
                     .values()
                     .forEach(placement -> copiesMade += placement.joining().size());

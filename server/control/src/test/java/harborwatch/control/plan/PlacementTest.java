@@ -63,6 +63,24 @@ final class PlacementTest {
     }
 
     @Test
+    void aReplacedNodeStaysUntilOthersHaveItsFilesOrItIsLost() {
+        var cluster = new FakeCluster(1, 1);
+        cluster.hasFilesElsewhere = false;
+        ask(cluster, new Request.Join(cluster.member(2), 1));
+        cluster.settle();
+        assertThat(cluster.topology.groupsOn(1)).isEmpty();
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2);
+
+        cluster.down.add(1);
+        cluster.settle();
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2);
+
+        cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
+        cluster.settle();
+        assertThat(cluster.topology.members()).containsOnlyKeys(2);
+    }
+
+    @Test
     void newNodesGetNoLoadedWorkersWhileTheirOwnShardsAreStillToCome() {
         var cluster = new FakeCluster(3, 3);
         List.of(4, 5).forEach(node -> cluster.topology = cluster.topology.with(cluster.member(node)));
@@ -124,7 +142,7 @@ final class PlacementTest {
         IntStream.rangeClosed(7, 12).forEach(node -> cluster.topology = cluster.topology.with(cluster.member(node)));
 
         for (int round = 0; round < 100; round++) {
-            cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
+            cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY, _ -> true);
         }
 
         assertThat(cluster.leaders).containsAllEntriesOf(workers);
@@ -192,7 +210,7 @@ final class PlacementTest {
     void aMoveToANodeThatDiesIsCalledOff() {
         var cluster = new FakeCluster(3, 1);
         ask(cluster, new Request.Join(cluster.member(4), 1));
-        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
+        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY, _ -> true);
         assertThat(cluster.topology.groupsOn(4)).isNotEmpty();
 
         cluster.down.add(4);
@@ -212,11 +230,12 @@ final class PlacementTest {
         var policy = new Placer.Policy(2, 3, FakeCluster.REBUILD_AFTER_MS);
 
         var unconfirmed = new Health(health.upForMs(), health.downForMs(), Map.of(0, halfWay));
-        Topology stopping = Placer.next(Placer.next(moving, unconfirmed, policy), unconfirmed, policy);
+        Topology stopping =
+                Placer.next(Placer.next(moving, unconfirmed, policy, _ -> true), unconfirmed, policy, _ -> true);
         assertThat(stopping.placement(0)).isEqualTo(new Placement(List.of(1, 2, 3, 4, 5), halfWay.members()));
 
         var confirmed = new Health(health.upForMs(), health.downForMs(), Map.of(0, halfWay.withMoved(true)));
-        Placement next = Placer.next(stopping, confirmed, policy).placement(0);
+        Placement next = Placer.next(stopping, confirmed, policy, _ -> true).placement(0);
         assertThat(next.replicas()).isEqualTo(halfWay.members());
         assertThat(next.target()).hasSize(3).doesNotContain(5);
     }
@@ -226,7 +245,7 @@ final class PlacementTest {
     void aNewcomerThatTakesNoCopiesHoldsUpNoRepair(String trouble) {
         var cluster = new FakeCluster(4, 1);
         ask(cluster, new Request.Join(cluster.member(5), 4));
-        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY);
+        cluster.topology = Placer.next(cluster.topology, cluster.health(), FakeCluster.POLICY, _ -> true);
         assertThat(cluster.topology.groupsOn(5)).isNotEmpty();
 
         switch (trouble) {

@@ -1,5 +1,6 @@
 package harborwatch.services.overflow;
 
+import com.google.common.collect.Sets;
 import harborwatch.history.archive.ArchiveException;
 import harborwatch.history.archive.ObjectStore;
 import harborwatch.model.ByteReader;
@@ -7,11 +8,13 @@ import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,9 @@ final class Copies {
     private final Peers peers;
     private final Overflow.Members members;
 
+    /** The files as last listed, with the changes since. */
+    private final Set<String> held = ConcurrentHashMap.newKeySet();
+
     Copies(ObjectStore disk, Peers peers, Overflow.Members members) {
         this.disk = disk;
         this.peers = peers;
@@ -41,6 +47,10 @@ final class Copies {
         serve(GET, (bundle, _) -> own(bundle).orElse(new byte[0]));
     }
 
+    static int enoughOf(int nodes) {
+        return Math.min(ENOUGH, nodes / 2 + 1);
+    }
+
     /** Gives it to every node that is up, and throws unless enough have taken it. */
     void spread(Bundle bundle, byte[] content) {
         ByteBuffer request =
@@ -49,7 +59,7 @@ final class Copies {
                 .map(node -> peers.request(node, PUT, request, TIMEOUT_MS).handle((_, failure) -> failure == null))
                 .toList();
         long taken = answers.stream().filter(CompletableFuture::join).count();
-        if (taken < Math.min(ENOUGH, members.all().get().size() / 2 + 1)) {
+        if (taken < enoughOf(members.all().get().size())) {
             throw new CompletionException(new IOException("only " + taken + " nodes have taken " + bundle.name()));
         }
     }
@@ -76,18 +86,30 @@ final class Copies {
         return Optional.empty();
     }
 
+    /** Looks at the disk anew. */
     Set<String> names() {
-        return Set.copyOf(disk.list(""));
+        Set<String> before = Set.copyOf(held);
+        Set<String> found = Set.copyOf(disk.list(""));
+        held.removeAll(Sets.difference(before, found));
+        held.addAll(found);
+        return found;
+    }
+
+    /** It does not block. */
+    Set<String> held() {
+        return Collections.unmodifiableSet(held);
     }
 
     void keep(Bundle bundle, byte[] content) {
         if (own(bundle).isEmpty()) {
             var _ = disk.create(bundle.name(), content);
         }
+        held.add(bundle.name());
     }
 
     void delete(String name) {
         disk.delete(name);
+        held.remove(name);
     }
 
     /** A damaged file gives way to a sound copy, if there is one. */
@@ -106,7 +128,7 @@ final class Copies {
         }
         LOG.warn("overflow-damaged file={}", bundle.name());
         var _ = disk.create("damaged/" + bundle.name(), content);
-        disk.delete(bundle.name());
+        delete(bundle.name());
         return Optional.empty();
     }
 

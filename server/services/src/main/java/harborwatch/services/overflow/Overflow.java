@@ -14,8 +14,8 @@ import harborwatch.history.gaps.Period;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.FormatException;
-import harborwatch.services.ApiException;
 import harborwatch.stream.cluster.Peers;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -42,6 +43,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Overflow {
     public static final long TEND_EVERY_MS = 10_000;
+
+    /** What a node says of itself while it {@link #isBehind}. */
+    public static final String BEHIND = "it is copying old deeds and alerts to its overflow folder";
 
     private static final Logger LOG = LoggerFactory.getLogger(Overflow.class);
     private static final String TABLE = "overflow";
@@ -73,7 +77,7 @@ public final class Overflow {
         }
     }
 
-    private record Listed(Map<String, String> table, List<Bundle> bundles) {}
+    private record Listed(Map<String, String> table, List<Bundle> bundles, Set<String> names) {}
 
     private final Registry registry;
     private final Peers peers;
@@ -81,7 +85,11 @@ public final class Overflow {
     private final Copies copies;
     private final long roomBytes;
     private final Multiset<String> unlisted = HashMultiset.create();
-    private volatile Listed listed = new Listed(Map.of(), List.of());
+
+    /** The bundles that no member had when they were last sought. Nobody waits for them. */
+    private final Set<String> lost = ConcurrentHashMap.newKeySet();
+
+    private volatile Listed listed = new Listed(Map.of(), List.of(), Set.of());
     private CompletableFuture<Void> round = CompletableFuture.allOf();
 
     /** {@code roomBytes} is for each kind and payer. */
@@ -91,12 +99,16 @@ public final class Overflow {
         this.members = members;
         this.roomBytes = roomBytes;
         copies = new Copies(disk, peers, members);
-        peers.respond(CATCH_UP, (_, _) -> tend().thenApply(_ -> ByteBuffer.allocate(0)));
+        peers.respond(CATCH_UP, (_, _) -> catchUp().thenApply(_ -> ByteBuffer.allocate(0)));
     }
 
     /** By this node's copy of the registry, the oldest first. */
-    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object.
     public List<Bundle> all() {
+        return listed().bundles;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object.
+    private Listed listed() {
         Map<String, String> table = registry.table(TABLE);
         Listed known = listed;
         if (known.table != table) {
@@ -106,10 +118,11 @@ public final class Overflow {
                             .map(Bundle::named)
                             .sorted(Comparator.comparingLong(
                                     bundle -> bundle.span().from()))
-                            .toList());
+                            .toList(),
+                    Set.copyOf(listedIn(table)));
             listed = known;
         }
-        return known.bundles;
+        return known;
     }
 
     public List<Bundle> touching(Bundle.Kind kind, Period span) {
@@ -192,47 +205,92 @@ public final class Overflow {
                 .join();
     }
 
-    /** Completes once every node that is up and stays has them all, so that one may leave. */
-    public CompletableFuture<Void> doWithout(int leaver) {
-        return CompletableFuture.allOf(members.up()
-                .filter(node -> node != leaver && members.isUp.test(leaver) && !all().isEmpty())
+    /** Whether this node lacks some that another may have. It does not block. */
+    public boolean isBehind() {
+        return !lost.containsAll(Sets.difference(listed().names, copies.held()));
+    }
+
+    /** Completes once as many of some nodes have them all as would make a new one saved, so that the other nodes may leave. */
+    public CompletableFuture<Void> gatherOn(List<Integer> nodes) {
+        if (all().isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        List<CompletableFuture<Boolean>> answers = nodes.stream()
+                .filter(members.isUp::test)
                 .map(node -> peers.request(node, CATCH_UP, ByteBuffer.allocate(0), CATCH_UP_MS)
-                        .exceptionally(_ -> {
-                            throw new ApiException(
-                                    503, "node " + node + " is still copying old deeds and alerts; try again");
-                        }))
-                .toArray(CompletableFuture[]::new));
+                        .handle((_, failure) -> failure == null))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenRun(() -> {
+                    if (answers.stream().filter(CompletableFuture::join).count() < Copies.enoughOf(nodes.size())) {
+                        throw new CompletionException(
+                                new IOException("nodes " + nodes + " are still copying the overflow"));
+                    }
+                });
     }
 
     /** For each node to call every {@link #TEND_EVERY_MS}. It copies what the node lacks, lists what only disks have, and deletes what has been removed. */
-    public synchronized CompletableFuture<Void> tend() {
+    public CompletableFuture<Void> tend() {
+        return begin(() -> {
+            try {
+                copyLacking();
+            } finally {
+                tidy();
+            }
+        });
+    }
+
+    /** A round that was under way may have begun with an older list. */
+    private CompletableFuture<Void> catchUp() {
+        return registry.sync().thenCompose(_ -> begin(this::copyLacking)).thenRun(() -> {
+            if (isBehind()) {
+                throw new CompletionException(new IOException(BEHIND));
+            }
+        });
+    }
+
+    private synchronized CompletableFuture<Void> begin(Runnable work) {
         if (round.isDone()) {
-            round = CompletableFuture.runAsync(this::catchUp, Thread::startVirtualThread);
+            round = CompletableFuture.runAsync(work, Thread::startVirtualThread);
         }
         return round;
     }
 
-    private void catchUp() {
-        Set<String> held = Sets.filter(copies.names(), Bundle::isName);
-        if (!held.equals(listedIn(registry.table(TABLE)))) {
+    private void copyLacking() {
+        Set<String> lacking = Sets.difference(listed().names, copies.names());
+        lost.retainAll(lacking);
+        forEach(lacking, bundle -> {
+            Optional<byte[]> content = copies.find(bundle);
+            var _ = content.isEmpty() ? lost.add(bundle.name()) : lost.remove(bundle.name());
+            content.ifPresent(bytes -> copies.keep(bundle, bytes));
+        });
+    }
+
+    private void tidy() {
+        Set<String> held = Sets.filter(Set.copyOf(copies.held()), Bundle::isName);
+        if (!listed().names.containsAll(held)) {
             registry.sync().join();
         }
         Map<String, String> table = registry.table(TABLE);
-        Set<String> wanted = listedIn(table);
-        Set<String> spare = Sets.difference(held, wanted).immutableCopy();
+        Set<String> spare = Sets.difference(held, listedIn(table)).immutableCopy();
         unlisted.retainAll(spare);
         unlisted.addAll(spare);
+        forEach(spare, bundle -> {
+            String name = bundle.name();
+            if (!table.containsKey(name) && unlisted.count(name) >= ROUNDS_UNKNOWN) {
+                copies.find(bundle).ifPresent(content -> listAgain(bundle, content));
+            } else if (unlisted.count(name) >= ROUNDS_UNLISTED) {
+                copies.delete(name);
+            }
+        });
+    }
+
+    /** One that fails holds up no other. */
+    private static void forEach(Set<String> names, Consumer<Bundle> work) {
         RuntimeException failure = null;
-        for (String name : Sets.union(Sets.difference(wanted, held), spare)) {
+        for (String name : names) {
             try {
-                Bundle bundle = Bundle.named(name);
-                if (wanted.contains(name)) {
-                    copies.find(bundle).ifPresent(content -> copies.keep(bundle, content));
-                } else if (!table.containsKey(name) && unlisted.count(name) >= ROUNDS_UNKNOWN) {
-                    copies.find(bundle).ifPresent(content -> listAgain(bundle, content));
-                } else if (unlisted.count(name) >= ROUNDS_UNLISTED) {
-                    copies.delete(name);
-                }
+                work.accept(Bundle.named(name));
             } catch (CompletionException | ArchiveException e) {
                 failure = e;
             }

@@ -16,6 +16,31 @@ final class OverflowTest {
     private final FakeDisks disks = new FakeDisks(registry, 3, Long.MAX_VALUE);
 
     @Test
+    void aNewNodeIsBehindAndLetsNoneLeaveUntilItHasWhatOnlyTheOldOnesHave() {
+        disks.down.add(3);
+        Bundle bundle = add();
+        disks.down.clear();
+        assertThat(List.of(1, 2, 3)).map(node -> disks.on(node).isBehind()).containsExactly(false, false, true);
+
+        disks.down.addAll(List.of(1, 2));
+        assertThatThrownBy(disks.on(3).gatherOn(List.of(3))::join).hasMessageContaining("still copying");
+
+        disks.down.clear();
+        disks.on(1).gatherOn(List.of(3)).join();
+        assertThat(disks.filesOf(3)).containsKey(bundle.name());
+        assertThat(disks.on(3).isBehind()).isFalse();
+    }
+
+    @Test
+    void nobodyWaitsForAFileThatNoNodeHas() {
+        add();
+        List.of(1, 2, 3).forEach(node -> disks.filesOf(node).clear());
+
+        disks.on(1).gatherOn(List.of(2, 3)).join();
+        assertThat(disks.on(2).isBehind()).isFalse();
+    }
+
+    @Test
     void whatOnlyAMinorityHasIsNotSaved() {
         disks.down.addAll(List.of(2, 3));
 
@@ -46,7 +71,7 @@ final class OverflowTest {
         disks.filesOf(2).put(bundle.name(), new byte[bundle.bytes()]);
         assertThat(disks.on(2).contentOf(bundle)).get().matches(bundle::isMadeOf);
 
-        disks.on(3).doWithout(3).join();
+        disks.on(3).gatherOn(List.of(1, 2)).join();
 
         assertThat(List.of(1, 2))
                 .map(node -> disks.filesOf(node).get(bundle.name()))
