@@ -3,6 +3,7 @@ package harborwatch.feeds.ais;
 import static harborwatch.feeds.decode.Decoding.NO_TIME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import harborwatch.feeds.ais.CsvColumns.Column;
 import harborwatch.feeds.decode.DecodeOptions.DateOrder;
 import harborwatch.feeds.decode.Decoding;
@@ -22,6 +23,7 @@ import harborwatch.model.Observations;
 import harborwatch.model.Outline;
 import harborwatch.model.Voyage;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
@@ -69,6 +71,7 @@ public final class AisCsvDecoder extends LineDecoder {
     private @Nullable CsvColumns columns;
     private @Nullable CsvZones zones;
     private @Nullable CsvAircraft aircraft;
+    private @Nullable CsvRivals rivals;
     // The lines so far of a row whose quoted field goes on.
     private final ByteArrayOutputStream unclosed = new ByteArrayOutputStream();
     private String unclosedPlace = "";
@@ -141,6 +144,9 @@ public final class AisCsvDecoder extends LineDecoder {
         }
         lat = north < 0 ? -Math.abs(lat) : lat;
         lon = east < 0 ? -Math.abs(lon) : lon;
+        if (fields.isEmpty(header.headings().size())) {
+            Objects.requireNonNull(rivals).check(fields, lat, lon, place);
+        }
         if (!Decoding.isPlace(lat, lon) && reportUnplaced(header, bytes)) {
             return;
         }
@@ -247,15 +253,26 @@ public final class AisCsvDecoder extends LineDecoder {
     private char condition(CsvColumns header, long identity) {
         Emergency beacon = CsvCodes.beacon(fields.text(header.field(Column.STATION_TYPE)));
         int status = code(header.field(Column.STATUS), CsvCodes::status);
+        if (status == AisValues.NO_STATUS && isWords(header.field(Column.STATUS))) {
+            out.assume("some cells under " + shown(header.heading(Column.STATUS))
+                    + " are not understood, and are left out; write AIS's numbers, such as 14 for an active beacon");
+        }
         if (status == AisValues.NO_STATUS
                 && header.has(Column.TEXT)
                 && BEACON_TEST.matcher(safetyText(header, identity)).matches()) {
             status = AisValues.UNDEFINED_STATUS;
         }
         char condition = AisValues.condition(identity, status, optionalNumber(header, Column.HEADING));
-        return beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS
-                ? Condition.with(condition, beacon)
+        if (beacon != Emergency.NONE && status != AisValues.UNDEFINED_STATUS) {
+            return Condition.with(condition, beacon);
+        }
+        return Condition.emergency(condition) == Emergency.NONE
+                ? Condition.with(condition, CsvEmergency.of(header, fields, out))
                 : condition;
+    }
+
+    private boolean isWords(int field) {
+        return !fields.isEmpty(field) && Double.isNaN(fields.number(field));
     }
 
     private void onRowWithoutPosition(CsvColumns header, byte[] bytes, int from, int to) {
@@ -279,10 +296,7 @@ public final class AisCsvDecoder extends LineDecoder {
                     "the header has no time column; name it BaseDateTime, Timestamp or Time (" + place.get() + ")");
         }
         if (!header.has(Column.MMSI) && !header.has(Column.ICAO)) {
-            String unread = header.unread().stream()
-                    .limit(MOST_SHOWN)
-                    .map(AisCsvDecoder::shown)
-                    .collect(Collectors.joining(", "));
+            String unread = shown(header.unread());
             out.assume("the header has no MMSI column, nor one of ICAO addresses, so the positions have no identities"
                     + (unread.isEmpty() ? "" : "; these columns are not read: " + unread));
         }
@@ -293,10 +307,16 @@ public final class AisCsvDecoder extends LineDecoder {
         columns = header;
         zones = new CsvZones(out, header);
         aircraft = new CsvAircraft(out, header);
+        rivals = new CsvRivals(header);
         timestamps.beginTable();
         noteHeading(header.latitude(), header.heading(Column.LAT));
         noteHeading(header.longitude(), header.heading(Column.LON));
-        for (String heading : header.notUnderstood()) {
+        List<String> passedOver = header.passedOver();
+        if (!passedOver.isEmpty()) {
+            out.assume("these columns are not read, since they repeat others or are of something else: "
+                    + shown(passedOver));
+        }
+        for (String heading : Iterables.filter(header.notUnderstood(), each -> !passedOver.contains(each))) {
             out.assume(
                     "the column " + shown(heading)
                             + " is not understood, and is left out; headings such as MMSI, ICAO, Squawk, Nav status, SOG (kn), Speed (m/s) and COG (deg) are");
@@ -465,6 +485,10 @@ public final class AisCsvDecoder extends LineDecoder {
 
     private double optionalNumber(CsvColumns header, Column column) {
         return CsvNumbers.of(header, column, fields, out) * header.factor(column);
+    }
+
+    private static String shown(List<String> headings) {
+        return headings.stream().limit(MOST_SHOWN).map(AisCsvDecoder::shown).collect(Collectors.joining(", "));
     }
 
     static String shown(String heading) {

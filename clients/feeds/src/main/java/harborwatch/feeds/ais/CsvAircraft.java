@@ -83,16 +83,9 @@ final class CsvAircraft {
         return address == 0 ? null : Transponders.identity(address);
     }
 
-    /** By the squawk, or by readsb's words for the emergency status. */
     Emergency emergency(Fields fields) {
-        Emergency status = switch (fields.text(header.field(Column.EMERGENCY)).toLowerCase(Locale.ROOT)) {
-            case "general", "downed" -> Emergency.DISTRESS;
-            case "nordo" -> Emergency.SQUAWK_7600;
-            case "unlawful" -> Emergency.SQUAWK_7500;
-            default -> Emergency.NONE;
-        };
-        return Transponders.either(
-                Transponders.emergencyOfDigits((int) fields.number(header.field(Column.SQUAWK))), status);
+        int squawk = (int) CsvNumbers.of(header, Column.SQUAWK, fields, out);
+        return Transponders.either(Transponders.emergencyOfDigits(squawk), CsvEmergency.of(header, fields, out));
     }
 
     /** Zero for none. */

@@ -53,6 +53,10 @@ final class CsvAngle {
                 .toArray();
     }
 
+    boolean reads(int field) {
+        return field == minutes || field == seconds || field == hemisphere;
+    }
+
     boolean isHeadingUnderstood() {
         return headed != CsvSign.NOT_UNDERSTOOD && (headed != CsvSign.REVERSED || hemisphere < 0);
     }

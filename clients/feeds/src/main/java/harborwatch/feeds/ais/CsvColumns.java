@@ -6,6 +6,7 @@ import static harborwatch.feeds.ais.CsvUnit.METRES;
 import static harborwatch.feeds.ais.CsvUnit.NONE;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import harborwatch.feeds.text.Fields;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -58,11 +60,22 @@ final class CsvColumns {
         TEXT(NONE, "safetytext messagetext text");
 
         private final CsvUnit unit;
-        private final String names;
+        private final ImmutableList<String> usual;
 
         Column(CsvUnit unit, String names) {
             this.unit = unit;
-            this.names = names;
+            usual = ImmutableList.copyOf(names.split(" "));
+        }
+
+        private boolean fits(String name, String heading) {
+            if (!heading.startsWith(name)) {
+                return false;
+            }
+            String suffix = heading.substring(name.length());
+            boolean isUnit = (this == TIME || this == DATE)
+                    ? (name.length() > 2 && TIME_UNIT.matcher(suffix).matches())
+                    : (name.length() > 1 && !Double.isNaN(unit.factor(suffix)));
+            return suffix.isEmpty() || isUnit;
         }
     }
 
@@ -78,6 +91,13 @@ final class CsvColumns {
             Column.HEADING,
             Column.ALTITUDE);
 
+    /** Read only for lack of a better heading, since they may as well hold an account or a type of aircraft. */
+    private static final ImmutableMap<Column, String> VAGUE_IDENTITIES =
+            ImmutableMap.of(Column.MMSI, "userid", Column.ICAO, "icao");
+
+    private static final Pattern IDENTITY_ONWARDS =
+            Pattern.compile("(mmsi|maritime|userid|ssvid|icao|modes|hex|addr).*");
+    private static final Pattern KEY_ENDING = Pattern.compile(".*(lat(itude)?|lon(g|gitude)?|lng|mmsi)|userid|icao");
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern BRACKETS = Pattern.compile("[(\\[（［].*");
     private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]");
@@ -109,6 +129,11 @@ final class CsvColumns {
     private final int[] fieldOf = new int[Column.values().length];
     private final double[] factorOf = new double[Column.values().length];
     private final List<String> headings;
+    /** The headings without brackets, in lower case and without punctuation. */
+    private final List<String> names;
+    /** What the headings that may be read begin with. */
+    private String onlyOwner = "";
+
     private final char separator;
     private final Supplier<CsvAngle> latitude = Suppliers.memoize(() -> angle(Column.LAT));
     private final Supplier<CsvAngle> longitude = Suppliers.memoize(() -> angle(Column.LON));
@@ -117,60 +142,76 @@ final class CsvColumns {
         this.headings =
                 IntStream.range(0, header.count()).mapToObj(header::text).toList();
         this.separator = separator;
-        List<String> names = headings.stream()
+        names = headings.stream()
                 .map(text -> plain(BRACKETS.matcher(text).replaceAll("")))
                 .toList();
         Arrays.fill(fieldOf, -1);
+        // Most lines that are tried are no header.
+        if (fieldsLike(Column.LAT).findAny().isEmpty()) {
+            return;
+        }
+        VAGUE_IDENTITIES.forEach(this::findIdentity);
+        String subject = IDENTITY_ONWARDS
+                .matcher(plain(heading(has(Column.MMSI) ? Column.MMSI : Column.ICAO)))
+                .replaceFirst("");
+        // A ship's log of what she hears has her own place and speed beside each target's.
+        boolean hasTwoCraft = fieldsLike(Column.LAT)
+                        .mapToObj(field -> names.get(field).startsWith(subject))
+                        .distinct()
+                        .count()
+                > 1;
+        onlyOwner = hasTwoCraft ? subject : "";
         for (Column column : Column.values()) {
-            find(column, names);
-            if (!has(column)) {
-                find(
-                        column,
-                        names.stream()
-                                .map(name -> OWNER.matcher(name).replaceAll(""))
-                                .toList());
-            }
-            // Most lines that are tried are no header.
-            if (!has(Column.LAT)) {
-                return;
+            if (!VAGUE_IDENTITIES.containsKey(column)) {
+                find(column, name -> name.startsWith(subject) ? name.substring(subject.length()) : "");
+                if (!hasTwoCraft || column == Column.TIME || column == Column.DATE) {
+                    find(column, name -> name);
+                    find(column, CsvColumns::withoutOwner);
+                }
             }
         }
-        CODES.forEach((column, form) -> {
-            if (!has(column)) {
-                fieldOf[column.ordinal()] = freeField(WHOSE + "(" + form + ")" + CODE);
-                factorOf[column.ordinal()] = 1;
-            }
-        });
-        if (!has(Column.STATUS)) {
-            fieldOf[Column.STATUS.ordinal()] = freeField(SHIPS_STATUS);
+        for (Column column : List.of(Column.SQUAWK, Column.EMERGENCY, Column.STATUS)) {
+            findCode(column, codeForm(column));
         }
+        findCode(Column.STATUS, SHIPS_STATUS);
         // In a table of ships, that would be a track's number.
-        if (isOfAircraft() && !has(Column.COURSE)) {
-            fieldOf[Column.COURSE.ordinal()] = freeField("(ground)?track(angle)?(deg|degrees)?(true)?");
-            factorOf[Column.COURSE.ordinal()] = 1;
+        if (isOfAircraft()) {
+            findCode(Column.COURSE, "(ground)?track(angle)?(deg|degrees)?(true)?");
         }
     }
 
+    private void findIdentity(Column column, String vague) {
+        find(column, name -> name.equals(vague) ? "" : name);
+        find(column, name -> withoutOwner(name).equals(vague) ? "" : withoutOwner(name));
+        findCode(column, "(?!" + vague + "$)" + codeForm(column));
+        find(column, CsvColumns::withoutOwner);
+    }
+
+    private void findCode(Column column, String form) {
+        if (!has(column)) {
+            fieldOf[column.ordinal()] = freeField("(?=" + onlyOwner + ")" + form);
+            factorOf[column.ordinal()] = 1;
+        }
+    }
+
+    private static String codeForm(Column column) {
+        return WHOSE + "(" + CODES.get(column) + ")" + CODE;
+    }
+
+    private static String withoutOwner(String name) {
+        return OWNER.matcher(name).replaceAll("");
+    }
+
     /** Takes the best heading whose unit is known, or else one with brackets that are not understood. */
-    private void find(Column column, List<String> names) {
-        List<String> usual = List.of(column.names.split(" "));
-        for (String name : usual) {
+    private void find(Column column, UnaryOperator<String> spelling) {
+        if (has(column)) {
+            return;
+        }
+        for (String name : column.usual) {
             for (int field = 0; field < names.size(); field++) {
-                if (!names.get(field).startsWith(name)) {
-                    continue;
-                }
-                String suffix = names.get(field).substring(name.length());
-                boolean fits = (column == Column.TIME || column == Column.DATE)
-                        ? suffix.isEmpty()
-                                || (name.length() > 2
-                                        && TIME_UNIT.matcher(suffix).matches())
-                        : suffix.isEmpty() || (name.length() > 1 && !Double.isNaN(column.unit.factor(suffix)));
-                if (fits) {
-                    Matcher brackets = BRACKETS.matcher(headings.get(field));
-                    String remark = brackets.find() ? plain(brackets.group()) : "";
-                    double factor = column.unit == NONE
-                            ? 1
-                            : column.unit.factor(usual.contains(remark) || !suffix.isEmpty() ? suffix : remark);
+                String spelt = spelling.apply(names.get(field));
+                if (column.fits(name, spelt)) {
+                    double factor = factor(column, field, spelt.substring(name.length()));
                     if (!has(column) || !Double.isNaN(factor)) {
                         fieldOf[column.ordinal()] = field;
                         factorOf[column.ordinal()] = factor;
@@ -185,6 +226,54 @@ final class CsvColumns {
         if (column == Column.LAT || column == Column.LON) {
             factorOf[column.ordinal()] = 1;
         }
+    }
+
+    private double factor(Column column, int field, String suffix) {
+        Matcher brackets = BRACKETS.matcher(headings.get(field));
+        String remark = brackets.find() ? plain(brackets.group()) : "";
+        return column.unit == NONE
+                ? 1
+                : column.unit.factor(column.usual.contains(remark) || !suffix.isEmpty() ? suffix : remark);
+    }
+
+    /** Those whose headings could be the column's, whoever they belong to. */
+    private IntStream fieldsLike(Column column) {
+        return IntStream.range(0, names.size())
+                .filter(field -> column.usual.stream()
+                                .anyMatch(name -> column.fits(name, names.get(field))
+                                        || column.fits(name, withoutOwner(names.get(field))))
+                        || (CODES.containsKey(column) && names.get(field).matches(codeForm(column))));
+    }
+
+    /** The unread fields that could as well be the column's, since nothing shows that they are another craft's. */
+    int[] rivals(Column column) {
+        // Beside a latitude and a longitude, X and Y are a map's projection.
+        return fieldsLike(column)
+                .filter(field -> has(column) && isUnread(field))
+                .filter(field -> names.get(field).startsWith(onlyOwner)
+                        && withoutOwner(names.get(field)).length() > 1)
+                .toArray();
+    }
+
+    /** The unread headings that are of another craft, or give another place or identity than the one that is read. */
+    List<String> passedOver() {
+        IntStream others = IntStream.range(0, names.size())
+                .filter(field -> KEY_ENDING.matcher(names.get(field)).matches());
+        IntStream ofOtherOwners = Arrays.stream(Column.values())
+                .filter(column -> column != Column.TIME && column != Column.DATE)
+                .flatMapToInt(column -> fieldsLike(column)
+                        .filter(field -> !has(column) || !ownerOf(field).equals(ownerOf(field(column)))));
+        return IntStream.concat(others, ofOtherOwners)
+                .filter(this::isUnread)
+                .distinct()
+                .sorted()
+                .mapToObj(headings::get)
+                .toList();
+    }
+
+    private String ownerOf(int field) {
+        Matcher owner = OWNER.matcher(names.get(field));
+        return owner.find() ? owner.group() : "";
     }
 
     static String plain(String text) {
@@ -221,11 +310,15 @@ final class CsvColumns {
                 field(column),
                 heading(column),
                 headings.stream().map(CsvColumns::plain).toList(),
-                this::isFree);
+                field -> isFree(field) && names.get(field).startsWith(onlyOwner));
     }
 
     private boolean isFree(int field) {
         return Arrays.stream(fieldOf).noneMatch(used -> used == field);
+    }
+
+    private boolean isUnread(int field) {
+        return isFree(field) && !latitude().reads(field) && !longitude().reads(field);
     }
 
     char separator() {
@@ -274,11 +367,13 @@ final class CsvColumns {
     /** The first field with no other meaning whose heading, in lower case and without punctuation or brackets, has that form; or -1. */
     int freeField(String form) {
         return IntStream.range(0, headings.size())
-                .filter(field -> isFree(field)
-                        && plain(BRACKETS.matcher(headings.get(field)).replaceAll(""))
-                                .matches(form))
+                .filter(field -> isFree(field) && names.get(field).matches(form))
                 .findFirst()
                 .orElse(-1);
+    }
+
+    static boolean isLikeAnIdentity(String cell) {
+        return LIKE_AN_IDENTITY.matcher(cell.strip()).matches();
     }
 
     /** In a table that has no column of identities, a field that seems to be one all the same; or -1. */
@@ -286,10 +381,7 @@ final class CsvColumns {
         return has(Column.MMSI) || has(Column.ICAO)
                 ? -1
                 : IntStream.range(0, headings.size())
-                        .filter(field -> isFree(field)
-                                && LIKE_AN_IDENTITY
-                                        .matcher(row.text(field).strip())
-                                        .matches())
+                        .filter(field -> isFree(field) && isLikeAnIdentity(row.text(field)))
                         .findFirst()
                         .orElse(-1);
     }
@@ -310,7 +402,7 @@ final class CsvColumns {
             if (has(column) && Double.isNaN(factor(column))) {
                 unread.add(heading(column));
             } else if (!has(column) && MISSED.contains(column)) {
-                var like = Pattern.compile(column == Column.STATUS ? "status|navstat" : column.names.replace(' ', '|'));
+                var like = Pattern.compile(column == Column.STATUS ? "status|navstat" : String.join("|", column.usual));
                 unread().stream()
                         .filter(heading -> like.matcher(plain(heading)).find())
                         .forEach(unread::add);

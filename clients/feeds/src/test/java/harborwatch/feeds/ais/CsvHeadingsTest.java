@@ -143,6 +143,82 @@ final class CsvHeadingsTest {
                 .containsExactly(Emergency.MAN_OVERBOARD);
     }
 
+    @ParameterizedTest
+    @CsvSource({"target", "vessel", "AIS"})
+    void aLogOfWhatAShipHearsGivesEachCraftItsOwnPlace(String whose) {
+        Heard heard =
+                Heard.in("time,lat,lon,sog,cog,status,name,%1$s_mmsi,%1$s_lat,%1$s_lon,%1$s_cog\n".formatted(whose)
+                        + NOON + ",54,7,5,10,14,OBSERVER,240000001,55,8,200\n");
+
+        assertThat(heard.identities()).containsExactly("mmsi:240000001");
+        assertThat(heard.rows.latE7[0]).isEqualTo(550_000_000);
+        assertThat(heard.rows.lonE7[0]).isEqualTo(80_000_000);
+        assertThat(heard.rows.courseDeg[0]).isEqualTo(200);
+        assertThat(heard.rows.speedMps[0]).isNaN();
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE);
+        assertThat(String.join("\n", heard.assumptions)).contains("lat, lon, sog, cog, name", "status");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "user_id,vessel_mmsi | 42,240000001 | mmsi:240000001 | user_id",
+                "UserID,MMSI No. | 42,240000001 | mmsi:240000001 | UserID",
+                "icao,hex | B738,3c00a1 | icao:3c00a1 | icao",
+                "ICAO,Mode S code | A320,3C00A1 | icao:3c00a1 | ICAO",
+                "mmsi,receiver_lat | 240000001,50 | mmsi:240000001 | receiver_lat",
+                "mmsi,gps_lat | 240000001,54.00004 | mmsi:240000001 | gps_lat"
+            })
+    void aVagueOrRepeatedColumnGivesWayAndIsNamed(String headings, String cells, String identity, String named) {
+        Heard heard = Heard.in("time,lat,lon," + headings + "\n" + NOON + ",54,7," + cells + "\n");
+
+        assertThat(heard.identities()).containsExactly(identity);
+        assertThat(heard.assumptions).singleElement().asString().endsWith(named);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "mmsi,target_lat,target_lon | 240000001,54.2,7.1 | lat and target_lat",
+                "mmsi,latitude | 240000001,54.2 | lat and latitude",
+                "mmsi,target_mmsi | 240000001,972000002 | mmsi and target_mmsi",
+                "icao code,hex code | B738,3c00a1 | icao code and hex code"
+            })
+    void twoColumnsThatCouldEachBeTheCraftsAreRefusedIfTheyDisagree(String headings, String cells, String named) {
+        assertThatThrownBy(() -> Heard.in("time,lat,lon," + headings + "\n" + NOON + ",54,7," + cells + "\n"))
+                .hasMessageContainingAll(named, "line 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-1, DISTRESS",
+        "1.0, DISTRESS",
+        "True, DISTRESS",
+        "general, DISTRESS",
+        "4, SQUAWK_7600",
+        "0, NONE",
+        "False, NONE"
+    })
+    void anEmergencyMayBeAFlagOrAState(String cell, Emergency emergency) {
+        Heard flight = Heard.in("time,lat,lon,hex,emergency\n" + NOON + ",54,7,3c00a1," + cell + "\n");
+
+        assertThat(flight.emergencies()).containsExactly(emergency);
+        assertThat(flight.assumptions).isEmpty();
+        assertThat(table("emergency", cell).emergencies()).containsExactly(emergency);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hex, 3c00a1, emergency", "hex, 3c00a1, squawk", "mmsi, 240000001, emergency", "mmsi, 240000001, status"
+    })
+    void aCellThatMightMeanDistressIsNamed(String identity, String cell, String heading) {
+        Heard heard = Heard.in("time,lat,lon,%s,%s\n%d,54,7,%s,SOS 77\n".formatted(identity, heading, NOON, cell));
+
+        assertThat(heard.emergencies()).containsExactly(Emergency.NONE);
+        assertThat(heard.assumptions).singleElement().asString().contains(heading);
+    }
+
     private static Heard table(String headings, String cells) {
         return Heard.in(
                 "MMSI,Time,Lat_deg,Lon (WGS84)," + headings + "\n219000001,2024-03-15 12:00,54,11," + cells + "\n");
