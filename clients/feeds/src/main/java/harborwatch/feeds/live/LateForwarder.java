@@ -9,13 +9,12 @@ import harborwatch.feeds.live.Forwarder.Answer;
 import harborwatch.model.Observations;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,19 +27,23 @@ final class LateForwarder {
     private static final int ROWS_A_REQUEST = 500;
     private static final long RETRY_MS = 1_000;
 
-    private static final class Batch {
+    /** Its rows may be in different lanes, whose threads answer them at once. */
+    static final class Batch {
         final Observations rows;
-        final Map<Integer, Answer> answers = new HashMap<>();
         final CompletableFuture<IntFunction<Answer>> result = new CompletableFuture<>();
+        private final Answer[] answers;
+        private final AtomicInteger unanswered;
 
         Batch(Observations rows) {
             this.rows = rows;
+            answers = new Answer[rows.size()];
+            unanswered = new AtomicInteger(rows.size());
         }
 
         void answer(int row, Answer answer) {
-            answers.put(row, answer);
-            if (answers.size() == rows.size()) {
-                result.complete(each -> Objects.requireNonNull(answers.get(each)));
+            answers[row] = answer;
+            if (unanswered.decrementAndGet() == 0) {
+                result.complete(each -> answers[each]);
             }
         }
     }
