@@ -3,6 +3,7 @@ package harborwatch.client;
 import com.google.common.collect.MinMaxPriorityQueue;
 import harborwatch.client.Packet.Part;
 import harborwatch.model.ObservationFormat;
+import harborwatch.model.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,7 @@ final class Lane {
     // A backlog goes in small pieces, so that no live report waits long behind one.
     private static final int MAX_BACKLOG_REQUESTS = 2;
     private static final int BACKLOG_REQUEST_ROWS = 4_000;
+    private static final long BACKLOG_GAP_IN_SHORTAGE_MS = 500;
 
     private static final long LARGER_EVERY_MS = 500;
 
@@ -75,6 +77,7 @@ final class Lane {
     private double recentlyRefused;
     private long refusedAt = Long.MIN_VALUE / 2;
     private long lastRequestAt;
+    private long backlogOfferedAt = Long.MIN_VALUE / 2;
     private int rowsThatMayPass = ObservationFormat.MAX_PER_REQUEST;
     private long tooLargeAt;
     private long overloadAt = Long.MIN_VALUE / 2;
@@ -142,18 +145,31 @@ final class Lane {
         return parts;
     }
 
-    /** The same for a backlog, whose requests are counted apart. It waits while live reports do, or are refused. */
+    /**
+     * The same for a backlog, whose requests are counted apart. While live reports wait or are refused, it has a small share. What is
+     * too old to be saved then goes in between, since that costs a worker little, and the cluster will soon forget its ids.
+     */
     synchronized List<Part> takeBacklogRequest(long now) {
         var parts = new ArrayList<Part>();
-        if (backlogRequests < MAX_BACKLOG_REQUESTS && !meetsRefusals(now) && !isBehind(now)) {
-            int room = Math.min(BACKLOG_REQUEST_ROWS, mostRows(now));
-            while (!backlog.isEmpty()
-                    && (parts.isEmpty() || backlog.element().rows().size() <= room)) {
-                room -= backlog.element().rows().size();
-                parts.add(backlog.remove());
-            }
+        boolean isShort = meetsRefusals(now) || isBehind(now);
+        if (backlogRequests >= (isShort ? 1 : MAX_BACKLOG_REQUESTS)) {
+            return parts;
         }
-        backlogRequests += parts.isEmpty() ? 0 : 1;
+        boolean isDue = !isShort || Math.abs(now - backlogOfferedAt) >= BACKLOG_GAP_IN_SHORTAGE_MS;
+        int room = Math.min(BACKLOG_REQUEST_ROWS, mostRows(now));
+        while (!backlog.isEmpty()) {
+            Part next = isDue ? backlog.element() : Objects.requireNonNull(backlog.peekLast());
+            if ((!isDue && now - next.packet().sentAt <= Verdict.LATE_AFTER_MS)
+                    || (!parts.isEmpty() && next.rows().size() > room)) {
+                break;
+            }
+            room -= next.rows().size();
+            parts.add(isDue ? backlog.removeFirst() : backlog.removeLast());
+        }
+        if (!parts.isEmpty()) {
+            backlogRequests++;
+            backlogOfferedAt = isDue ? now : backlogOfferedAt;
+        }
         return parts;
     }
 

@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,29 +20,49 @@ class LaneTest {
     private final Lane lane = new Lane();
 
     @Test
-    void aBacklogGoesNewestFirstInFewRequestsAndWaitsWhileLiveReportsAreRefused() {
-        var outage = new Outage(InstantSource.fixed(Instant.ofEpochMilli(10_000)));
+    void aBacklogGoesNewestFirstInFewRequestsAndApartFromLiveReports() {
+        Lane lane = afterOutageUntil(10_000, 2_000, 1_000, 3_000, 10_000);
+
+        assertThat(sentAt(lane.takeRequest(10_000, false))).containsExactly(10_000L);
+        assertThat(sentAt(lane.takeBacklogRequest(11_000))).containsExactly(3_000L);
+        assertThat(sentAt(lane.takeBacklogRequest(11_000))).containsExactly(2_000L);
+        assertThat(lane.takeBacklogRequest(11_000)).isEmpty();
+        assertThat(sentAt(lane.takeExpired(61_500))).containsExactly(1_000L);
+    }
+
+    @Test
+    void whileLiveReportsAreRefusedABacklogHasASmallShareAndWhatIsTooOldIsSettled() {
+        Lane lane = afterOutageUntil(40_000, 1_000, 2_000, 20_000, 21_000, 22_000);
+        var offered = new TreeMap<Long, Long>();
+
+        for (long now = 40_000; now < 42_000; now += 100) {
+            lane.onOverload(now);
+            for (long sentAt : sentAt(lane.takeBacklogRequest(now))) {
+                offered.put(now, sentAt);
+                assertThat(lane.takeBacklogRequest(now)).as("one at a time").isEmpty();
+                lane.onBacklogRequestEnded();
+            }
+        }
+
+        assertThat(offered)
+                .isEqualTo(
+                        Map.of(40_000L, 22_000L, 40_100L, 1_000L, 40_200L, 2_000L, 40_500L, 21_000L, 41_000L, 20_000L));
+    }
+
+    private static Lane afterOutageUntil(long endMs, long... packetsSentAt) {
+        var outage = new Outage(InstantSource.fixed(Instant.ofEpochMilli(endMs)));
         outage.onFailure(0);
         outage.onSaved();
         var lane = new Lane();
-        for (long sentAt : new long[] {2_000, 1_000, 3_000, 10_000}) {
+        for (long sentAt : packetsSentAt) {
             lane.add(new Part(
                     new Packet(new Observations(), sentAt, outage), IntArrayList.wrap(new int[3_000]), 0, 0, false));
         }
-        lane.onOverload(10_000);
+        return lane;
+    }
 
-        assertThat(lane.takeBacklogRequest(10_000)).isEmpty();
-        assertThat(lane.takeRequest(10_000, false))
-                .map(part -> part.packet().sentAt)
-                .containsExactly(10_000L);
-        assertThat(lane.takeBacklogRequest(11_000))
-                .map(part -> part.packet().sentAt)
-                .containsExactly(3_000L);
-        assertThat(lane.takeBacklogRequest(11_000))
-                .map(part -> part.packet().sentAt)
-                .containsExactly(2_000L);
-        assertThat(lane.takeBacklogRequest(11_000)).isEmpty();
-        assertThat(lane.takeExpired(61_500)).map(part -> part.packet().sentAt).containsExactly(1_000L);
+    private static List<Long> sentAt(List<Part> parts) {
+        return parts.stream().map(part -> part.packet().sentAt).toList();
     }
 
     @Test
