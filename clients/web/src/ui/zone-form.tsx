@@ -5,6 +5,7 @@ import { asSent, asTyped, identitiesIn } from '../state/typed-identities';
 import { deleteZone, newZoneId, saveZone, type Draft, type Rule, type Zone } from '../state/zones';
 import { useEdits } from './editing';
 import { IdentitiesField } from './identities-field';
+import { MaskFields } from './mask-fields';
 import { Modal } from './modal';
 
 /** Each with its label, and its unit in the interface's. */
@@ -160,28 +161,7 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
             />
           </label>
         )}
-        <p>
-          <label class="tick">
-            <input
-              type="checkbox"
-              checked={Boolean(mask)}
-              onChange={(event) => change({ no_new_tracks: event.currentTarget.checked || undefined })}
-            />
-            Radar mask: echoes here start no tracks
-          </label>
-        </p>
-        {mask && (
-          <label>
-            Only for these sensors, with commas between them
-            <input
-              placeholder="all"
-              defaultValue={Array.isArray(mask) ? mask.join(', ') : ''}
-              onInput={(event) =>
-                change({ no_new_tracks: event.currentTarget.value.match(/[^,\s]([^,]*[^,\s])?/g) ?? true })
-              }
-            />
-          </label>
-        )}
+        <MaskFields mask={mask} onChange={(changed) => change({ no_new_tracks: changed })} />
         {bounds && <p>It applies only {bounds}. Saving keeps that.</p>}
         {rules.map((rule) => (
           <RuleFields

@@ -5,6 +5,26 @@ import { circle, saveZones } from '../rig/zones';
 
 const desk = new Desk(3);
 
+test('a mask that is unticked and ticked keeps its sensors, and the form names one that has not been heard', async () => {
+  await saveZones(desk.cluster, circle('road', 41, 25, { name: 'Road', radius_m: 80, no_new_tracks: ['mole*'] }));
+  await desk.keepReporting({ sensor: 'mole-1', lat: 41, lon: 25 });
+  const page = await desk.open('at=41,25,13', await desk.profile(LAPTOP), 1);
+  for (const name of ['Areas', 'Edit']) await click(page, name);
+  const field = page.getByLabel('Only for these sensors');
+  await field.fill('mole*, mloe-2');
+  await soon(textOf(page, '.question')).toContain('No sensor called mloe-2 has been heard');
+
+  await page.getByLabel('Radar mask').uncheck();
+  await page.getByLabel('Radar mask').check();
+  expect(await field.inputValue()).toBe('mole*, mloe-2');
+  await click(page, 'Save');
+
+  await soon(() => desk.cluster.read('/v1/zones/road')).toMatchObject({
+    properties: { no_new_tracks: ['mole*', 'mloe-2'] },
+  });
+  expect(await desk.cluster.send('DELETE', '/v1/zones/road')).toBeLessThan(300);
+});
+
 test("masked echoes raise nothing through a node's death, while another sensor's and a transponder do", async () => {
   await saveZones(desk.cluster, circle('farm', 39, 23, { name: 'Farm', radius_m: 2000, rules: [{ on: 'enter' }] }));
   for (const no_new_tracks of ['yes', [], [7]])
