@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollingUpgradeTest {
     /** Each release from which an upgrade needs no stop. */
     @ParameterizedTest
-    @ValueSource(strings = "0.13.0")
+    @ValueSource(strings = {"0.13.0", "0.14.0"})
     void nodesOfAnEarlierReleaseAreReplacedUnderLoadAndNoAnswerIsWrong(String release, @TempDir Path folder)
             throws Exception {
         var command = new FaultsCommand();
