@@ -82,7 +82,7 @@ test('the ruler goes with a merged track, and reckons one that reports seldom', 
     { identity: 'mmsi:240000621', lat: 0, lon: 12 },
     { identity: 'mmsi:240000622', lat: 0.004, lon: 12 },
   );
-  const time = Date.now() - 27_000;
+  const time = Date.now() - 15_000;
   const slow = { identity: 'mmsi:240000623', lat: 0, lon: 12.02, speed_mps: 2, course_deg: 90 };
   for (const agoMs of [1000, 500, 0]) await desk.report({ ...slow, time: time - agoMs });
   const [track, into] = [await desk.trackOf('mmsi:240000621'), await desk.trackOf('mmsi:240000622')];

@@ -43,8 +43,8 @@ test("demo replays an incident with its names and zones, and says EXERCISE throu
   );
   await desk.cluster.save('/v1/names', JSON.stringify({ names: [{ identity: 'mmsi:240000001', name: 'ARGO' }] }));
   const from = Date.now() - 25_000;
-  for (let time = from; time < Date.now(); time += 1000)
-    await desk.report({ identity: 'mmsi:240000001', lat: 39, lon: 23, time });
+  const times = Array.from({ length: 25 }, (_, second) => from + 1000 * second);
+  await desk.report(...times.map((time) => ({ identity: 'mmsi:240000001', lat: 39, lon: 23, time })));
   await desk.keepReporting({ identity: 'mmsi:240000001', lat: 39, lon: 23 });
   await desk.trackOf('mmsi:240000001');
   const headers = { Authorization: `Bearer ${desk.cluster.token}` };

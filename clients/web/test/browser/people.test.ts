@@ -97,13 +97,22 @@ async function onWatch(node = 1, profile?: BrowserContext): Promise<Page> {
 test('a sign-out that cannot reach the cluster says so, and is made later, also after a reload', async () => {
   const page = await onWatch();
   const token = await tokenOf(page);
-  await page.route('**/v1/session', (route) => route.abort());
+  // Playwright's own routes now and then let a request through as its page is reloaded.
+  const cutOff = () => {
+    const usual = fetch;
+    window.fetch = (url, init) =>
+      typeof url === 'string' && url.endsWith('/v1/session') && !sessionStorage.getItem('is-mended')
+        ? Promise.reject(new TypeError('Failed to fetch'))
+        : usual(url, init);
+  };
+  await page.addInitScript(cutOff);
+  await page.evaluate(cutOff);
   await click(page, 'Sign out');
   await page.reload();
 
   await soon(textOf(page, '.sign-in')).toContain('not yet confirmed the sign-out');
-  expect(await statusOf(token, '/v1/tracks')()).toBe(200);
-  await page.unrouteAll();
+  await soon(statusOf(token, '/v1/tracks')).toBe(200);
+  await page.evaluate(() => sessionStorage.setItem('is-mended', 'yes'));
   await soon(statusOf(token, '/v1/tracks')).toBe(401);
   await soon(textOf(page, '.sign-in')).not.toContain('not yet confirmed');
 });

@@ -104,7 +104,9 @@ export class Cluster {
     for (const node of Array.from({ length: this.size }, (_, index) => this.size - index)) {
       const signal = AbortSignal.timeout(2000);
       const response = await fetch(this.url(node) + path, { method: 'POST', headers, body, signal }).catch(() => null);
-      if (response?.ok) return true;
+      // A busy node answers 200 too, and lists the lines that it did not save.
+      const reply = response?.ok ? await response.text().catch(() => undefined) : undefined;
+      if (reply !== undefined && !reply.includes('"reason":"overload"')) return true;
     }
     return false;
   }

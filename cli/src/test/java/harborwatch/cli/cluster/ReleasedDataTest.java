@@ -101,7 +101,8 @@ final class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0", "0.13.0", "0.14.0"})
+    @ValueSource(
+            strings = {"0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0", "0.12.0", "0.13.0", "0.14.0"})
     void whatAReplicaHasAbandonedIsReadWithNoCluster(String release) throws IOException {
         ClusterFolder folder = unpack(release);
         try {

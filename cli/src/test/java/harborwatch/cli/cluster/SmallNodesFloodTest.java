@@ -4,11 +4,11 @@ import static com.google.common.base.Verify.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.checker.fault.Cores;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,19 +17,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three new nodes share one core, and a plain JSON client offers them many times what they can read. */
 final class SmallNodesFloodTest {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
-    /** Busy processes on that core, so that no machine is fast enough. */
-    private static final int RIVALS = 6;
+    /** About a seventh of a server's core. */
+    private static final long SORT_MS = 2_500;
+
+    @AutoClose
+    private final SlowCore core = new SlowCore(Cores.allowed().getFirst());
 
     private final ClusterFolder folder;
     private final List<Process> processes = new ArrayList<>();
 
-    SmallNodesFloodTest(@TempDir Path path) {
+    SmallNodesFloodTest(@TempDir Path path) throws IOException {
         folder = new ClusterFolder(path);
     }
 
@@ -42,12 +46,9 @@ final class SmallNodesFloodTest {
     @Test
     @KnownBug("flood-beyond-what-nodes-receive")
     void everyRequestIsAnsweredInTimeAndAllDistressIsSaved() throws Exception {
-        List<String> onOneCore = List.of("taskset", "-c", oneCore());
-        Process cluster = start(onOneCore, harborWatch("cluster --nodes 3 --base-port " + FreePorts.base()));
+        Process cluster = start(core.wrapper(), harborWatch("cluster --nodes 3 --base-port " + FreePorts.base()));
         verify(read(cluster, 1).equals("ready"), "the cluster did not start");
-        for (int rival = 0; rival < RIVALS; rival++) {
-            start(onOneCore, List.of("timeout", "120", "sha256sum", "/dev/zero"));
-        }
+        core.slowTo(SORT_MS);
 
         String report = read(
                 start(List.of(), harborWatch("flood --objects 3000 --times 95 --plain --after 3 --seconds 8")),
@@ -81,10 +82,5 @@ final class SmallNodesFloodTest {
                 .start();
         processes.add(process);
         return process;
-    }
-
-    private static String oneCore() throws IOException {
-        return Files.readString(Path.of("/proc/self/status"))
-                .replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\d+).*", "$1");
     }
 }

@@ -15,6 +15,7 @@ import harborwatch.checker.promise.ReadBack;
 import harborwatch.checker.run.Report;
 import harborwatch.checker.run.Trial;
 import harborwatch.cli.cluster.FreePorts;
+import harborwatch.cli.cluster.SlowCore;
 import harborwatch.client.Format;
 import harborwatch.model.Verdict;
 import harborwatch.simulator.scenario.Scenario;
@@ -25,6 +26,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +34,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Small forms of the fault cases that need no root, on real processes. */
 class FaultSuiteTest {
+    /** Here the product's lateness cannot be told from the machine's. */
+    private static final Set<Breach> EXCUSED = Set.of(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+
     @ParameterizedTest
-    @CsvSource({"KILL, JSON", "KILL_ALL, BINARY", "PAUSE_1S, BINARY", "OLD_DISK_PEER_DOWN, BINARY"})
+    @CsvSource({"KILL, JSON", "KILL_ALL, BINARY", "PAUSE_1S, BINARY", "OLD_DISK_PEER_DOWN, BINARY", "REBOOT_ALL, BINARY"
+    })
     void aFaultCostsTimeButNoRightAnswer(FaultCase faultCase, Format format, @TempDir Path folder) throws Exception {
         playSmall(new FaultsCommand(), faultCase, format, folder);
     }
@@ -41,21 +47,25 @@ class FaultSuiteTest {
     @Test
     @KnownBug("c7-slow-after-power-cut")
     void serviceReturnsWithinThreeSecondsOfAPowerCut(@TempDir Path folder) throws Exception {
-        long stallMs = play(new OneCoreAfterRestart(), FaultCase.REBOOT_ALL, Format.BINARY, folder, new StringBuilder())
-                .stallMs();
+        try (var machines = new OneCoreAfterRestart()) {
+            long stallMs = play(machines, FaultCase.REBOOT_ALL, Format.BINARY, folder, new StringBuilder())
+                    .stallMs();
 
-        assertThat(stallMs).isLessThan(3_000);
+            assertThat(stallMs).isLessThan(3_000);
+        }
+    }
+
+    @Test
+    @KnownBug("ci-cannot-see-lateness")
+    void aRunThatWasLateOrRefusedReportsDoesNotPass() {
+        assertThat(EXCUSED).isEmpty();
     }
 
     static void playSmall(FaultsCommand command, FaultCase faultCase, Format format, Path folder) throws Exception {
         var diary = new StringBuilder();
         Report report = play(command, faultCase, format, folder, diary).report();
 
-        // Here the product's lateness cannot be told from the machine's. RequestBudgetsTest and StormBudgetsTest see
-        // it.
-        assertThat(report.findings().breaches())
-                .as(diary::toString)
-                .isSubsetOf(Breach.TOO_SLOW, Breach.TOO_MANY_REFUSED);
+        assertThat(report.findings().breaches()).as(diary::toString).isSubsetOf(EXCUSED);
         assertThat(report.readBack()).as(diary::toString).isGreaterThan(1_000);
         assertThat(report.tally().count(Verdict.SAVED)).as(diary::toString).isGreaterThan(1_000);
     }
@@ -69,17 +79,23 @@ class FaultSuiteTest {
     }
 
     /** A start is as slow as the machine is small. With many fast cores for each node it can take under 3 s. */
-    private static final class OneCoreAfterRestart implements Installer {
+    private static final class OneCoreAfterRestart implements Installer, AutoCloseable {
+        private static final long SORT_MS = 250;
+
         private final FaultsCommand usual = new FaultsCommand();
         private final List<Path> started = new ArrayList<>();
+        private final List<SlowCore> cores =
+                Cores.allowed().stream().limit(3).map(SlowCore::new).toList();
+
+        OneCoreAfterRestart() throws IOException {}
 
         @Override
         public List<String> nodeCommand(Path nodeFile) throws IOException {
             var command = new ArrayList<>(usual.nodeCommand(nodeFile));
             if (started.contains(nodeFile)) {
-                List<Integer> cores = Cores.allowed();
-                int core = cores.get(started.indexOf(nodeFile) % cores.size());
-                command.addAll(0, List.of("taskset", "--cpu-list", String.valueOf(core)));
+                SlowCore core = cores.get(started.indexOf(nodeFile) % cores.size());
+                core.slowTo(SORT_MS);
+                command.addAll(0, core.wrapper());
             }
             started.add(nodeFile);
             return command;
@@ -98,6 +114,11 @@ class FaultSuiteTest {
         @Override
         public List<String> earlierNodeCommand(Path nodeFile) {
             return usual.earlierNodeCommand(nodeFile);
+        }
+
+        @Override
+        public void close() {
+            cores.forEach(SlowCore::close);
         }
     }
 }

@@ -64,7 +64,7 @@ final class OutletTest {
 
     @Test
     void aClientGetsEventsOnlyIfItIsTrusted() throws Exception {
-        int port = freePort();
+        int port = EndpointTest.freePort();
         try (var outlet = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port), tls("relay", "tak"))) {
             var relay = new Endpoint("tcp", "127.0.0.1", port);
             assertThat(hears(outlet, connect(port), relay, "tak")).isTrue();
@@ -82,7 +82,7 @@ final class OutletTest {
 
     @Test
     void aReceiverThatStopsReadingIsCutOffAndHoldsUpNoOther() throws Exception {
-        int port = freePort();
+        int port = EndpointTest.freePort();
         try (var outlet = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port));
                 Socket stopped = connect(port);
                 Socket reading = connect(port)) {
@@ -131,7 +131,7 @@ final class OutletTest {
 
     @Test
     void connectionsThatHaveEndedDoNotPileUpWhileThereIsNothingToSend() throws Exception {
-        int port = freePort();
+        int port = EndpointTest.freePort();
         try (var _ = new Outlet(new Endpoint("tcp-listen", "127.0.0.1", port));
                 Socket first = connect(port)) {
             first.shutdownOutput();
@@ -175,12 +175,6 @@ final class OutletTest {
             } catch (ConnectException notYetListening) {
                 Thread.sleep(10);
             }
-        }
-    }
-
-    private static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
         }
     }
 }
