@@ -1,5 +1,6 @@
 """What is done to a local cluster. Most faults hit the largest minority: one node of three, two of five, or a site."""
 
+import hashlib
 import shutil
 import time
 from collections.abc import Callable, Iterator
@@ -247,7 +248,8 @@ class Faults:
         new = LocalCluster(old.folder / "restored", len(old.nodes) + 1, old.base_port)
         try:
             new.start()
-            if new.command("restore", self._backup) or new.command("token", "restore", self._backup):
+            admin = hashlib.sha256(old.api().token.encode()).hexdigest()[:12]
+            if new.command("restore", self._backup) or new.command("token", "restore", self._backup, f"--only={admin}"):
                 self._log.write("failure", what="restore")
             api = replace(new.api(), token=old.api().token)
             Archivist(api, self._log).everything(self._began, saved_by=self._backed_up)

@@ -126,23 +126,36 @@ final class TokenCommand {
     }
 
     @Command(
-            description = "Lets the tokens of a backup in, after `restore`.",
-            footer = {"", "A backup does not know what was revoked after it was made, so name that with --except."})
+            description = "Lets named tokens of a backup in, after `restore`.",
+            footer = {
+                "",
+                "A backup does not know what was revoked after it was made, so name only what must still work."
+            })
     void restore(
             @Parameters(paramLabel = "FOLDER", description = "What `backup` wrote.") Path folder,
-            @Option(names = "--except", paramLabel = "ID", split = ",", description = "Tokens to leave out.") @Nullable
-                    List<String> except,
-            @Option(names = "--list", description = "Only list the tokens that would be let in.") boolean onlyList,
+            @Option(
+                            names = "--only",
+                            paramLabel = "ID",
+                            split = ",",
+                            description = "The tokens to let in. May be repeated.")
+                    @Nullable
+                    List<String> only,
+            @Option(names = "--list", description = "List the tokens with their ids, and let none in.")
+                    boolean onlyList,
             @Mixin ClientOptions cluster)
             throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        BackedUpTokens tokens =
-                BackedUpTokens.in(folder, out::println).except(Objects.requireNonNullElse(except, List.of()));
+        BackedUpTokens all = BackedUpTokens.in(folder, out::println);
+        BackedUpTokens tokens = only == null ? all : all.only(only);
         if (onlyList) {
             tokens.grants()
                     .forEach(grant -> out.printf(
                             "%-12s  %-10s  %s%n", grant.id(), grant.role().label(), grant.name()));
             return;
+        }
+        if (only == null) {
+            throw new UserError("none was restored, since any may have been revoked after the backup."
+                    + " See them with --list, and name those that must work with --only ID,ID");
         }
         try (HarborClient client = cluster.reach()) {
             tokens.letInto(client);

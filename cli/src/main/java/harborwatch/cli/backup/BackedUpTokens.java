@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * The tokens in a backup. It cannot know which of them were revoked after it was made, so they are let in apart from the
- * rest, when the operator says so.
+ * rest, and only those that the operator names.
  *
  * @param grants oldest first
  * @param format the backup's
@@ -49,15 +49,15 @@ public record BackedUpTokens(List<Grant> grants, int format) {
         return item.id().equals(BackupEndpoints.TOKENS_ITEM);
     }
 
-    /** Refuses an id that is not here, since a slip in it would let a revoked token in. */
-    public BackedUpTokens except(List<String> ids) {
+    /** Refuses an id that is not here, so that a slip in it is noticed. */
+    public BackedUpTokens only(List<String> ids) {
         for (String id : ids) {
             if (grants.stream().noneMatch(grant -> grant.id().equals(id))) {
                 throw new UserError("the backup has no token " + id + ", so none was restored; --list shows them");
             }
         }
         return new BackedUpTokens(
-                grants.stream().filter(grant -> !ids.contains(grant.id())).toList(), format);
+                grants.stream().filter(grant -> ids.contains(grant.id())).toList(), format);
     }
 
     public void letInto(HarborClient client) throws IOException, InterruptedException {

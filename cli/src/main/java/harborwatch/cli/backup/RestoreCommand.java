@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
         description = "Load a backup into a new, empty cluster of any size.",
         footer = {
             "",
-            "The cluster's own tokens go on working. `token restore` lets in those of the backup.",
+            "The cluster's own tokens go on working. `token restore` lets in those of the backup that you name.",
             "If this is interrupted, run it again."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the spec.
@@ -100,7 +100,8 @@ public final class RestoreCommand implements Callable<Integer> {
             Manifest.describe(gaps).forEach(out::println);
             out.printf("Restored %,d items, as of %s.%n", whole, Instant.ofEpochMilli(manifest.time()));
             out.println("The backup's tokens do not work yet, since some may have been revoked after it was made.");
-            out.println("Let the others in with: harbor-watch token restore " + path + " --except ID,ID");
+            out.println("See them with: harbor-watch token restore " + path + " --list");
+            out.println("Then run that with --only ID,ID in place of --list, to let in those that must work.");
         }
         return 0;
     }

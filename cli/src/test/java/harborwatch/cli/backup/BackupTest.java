@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -211,11 +212,17 @@ final class BackupTest {
         String id = revoked.required("id").asString();
         String data = "--data=" + fresh.path();
         assertThat(execute(0, "token", "list", data)).doesNotContain(id, "cron");
-        assertThat(execute(0, "token", "restore", backup.toString(), "--list")).contains(id, "cron");
-        assertThat(execute(1, "token", "restore", backup.toString(), data, "--except=" + id.substring(1)))
+        String listed = execute(0, "token", "restore", backup.toString(), "--list");
+        assertThat(listed).contains(id, "cron");
+        assertThat(execute(1, "token", "restore", backup.toString(), data)).contains("none was restored");
+        assertThat(execute(1, "token", "restore", backup.toString(), data, "--only=" + id.substring(1)))
                 .contains("none was restored");
 
-        execute(0, "token", "restore", backup.toString(), data, "--except=" + id);
+        String others = listed.lines()
+                .map(line -> line.substring(0, id.length()))
+                .filter(other -> !other.equals(id))
+                .collect(Collectors.joining(","));
+        execute(0, "token", "restore", backup.toString(), data, "--only=" + others);
         assertThat(execute(0, "token", "list", data)).contains("cron").doesNotContain(id);
     }
 

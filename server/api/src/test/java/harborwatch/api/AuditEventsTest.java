@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.api.audit.AuditLog;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Replies;
+import harborwatch.api.http.Routes;
 import harborwatch.api.http.Turns;
+import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.audit.AuditStore;
 import harborwatch.services.fakes.FakeDisks;
@@ -71,6 +73,26 @@ final class AuditEventsTest {
             assertThat(server.send(server.post(path, TestServer.ADMIN, body)).body())
                     .doesNotContain("hush");
             assertThat(saved()).contains("POST /v1/").doesNotContain("hush");
+        }
+    }
+
+    @Test
+    void aFullRoomRefusesNoCallOfDistress() throws IOException {
+        try (var server = new TestServer(TestServer.ROOMY, routes -> {
+            routes.beforeAuditEvent(_ -> {
+                throw new ApiException(429, "your deeds fill your room");
+            });
+            Handler<RoutingContext> done = request -> request.response().end();
+            routes.post(PATH, Access.ACKNOWLEDGE, done);
+            routes.post(
+                    "/v1/calls",
+                    Access.CALL,
+                    request -> routes.noteAuditEvent(request, Routes.caller(request), () -> done.handle(request)));
+        })) {
+            assertThat(List.of(PATH, "/v1/calls"))
+                    .map(path -> server.send(server.post(path, TestServer.ADMIN, "{}"))
+                            .statusCode())
+                    .containsExactly(429, 200);
         }
     }
 

@@ -6,6 +6,7 @@ import harborwatch.api.ingest.LatePositionEndpoint;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.observations.ObservationPage;
 import harborwatch.history.observations.ObservationQuery;
+import harborwatch.model.Bbox;
 import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.ObservationFormat;
@@ -16,6 +17,7 @@ import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
 import harborwatch.stream.gateway.Outcome;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,7 @@ final class LatePositionsTest {
     private static final CellMap CELLS = new CellMap(10, 3);
     private static final int DEGREE = 10_000_000;
     private static final int LINES = 20;
+    private static final String BEACON = "mmsi:970000001";
 
     private final FakeNode node = new FakeNode();
     private final List<AlertCommand> heard = new CopyOnWriteArrayList<>();
@@ -129,6 +132,56 @@ final class LatePositionsTest {
 
         assertThat(storedLatitudes).isEmpty();
         assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void distressIsHeardThoughOtherPositionsHoldEveryPermit() throws IOException {
+        node.commit = new CompletableFuture<>();
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            var plain = IntStream.range(0, 5)
+                    .mapToObj(_ -> server.sendAsync(post(server, "uas:1", 0)))
+                    .toArray(CompletableFuture[]::new);
+            // The fifth is refused.
+            CompletableFuture.anyOf(plain).join();
+
+            assertThat(server.send(post(server, BEACON, 0)).statusCode()).isEqualTo(429);
+        }
+        assertThat(heard).hasSize(1);
+    }
+
+    @Test
+    void distressThatIsDatedAheadIsHeardAndSavedAsOfItsArrival() throws IOException {
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            assertThat(server.send(post(server, "uas:1", 3_600_000)).body()).contains("future");
+            assertThat(server.send(post(server, BEACON, 3_600_000)).body()).contains("\"saved\":1");
+        }
+        assertThat(heard).hasSize(1);
+        assertThat(endpoint.lastKnown().in(Bbox.WORLD).values())
+                .singleElement()
+                .matches(position -> position.time() <= System.currentTimeMillis());
+    }
+
+    @Test
+    void anOutagesReportNeedsNoControllerAndIsNoLastKnownPosition() throws IOException {
+        try (var server = new TestServer(TestServer.ROOMY, endpoint)) {
+            HttpRequest.Builder resent = post(server, "uas:1", -60_000).header(ObservationFormat.RESENT_HEADER, "1");
+            assertThat(server.send(resent).body()).contains("\"saved\":1");
+            assertThat(endpoint.lastKnown().in(Bbox.WORLD)).isEmpty();
+
+            node.loseController();
+            assertThat(server.send(resent).body()).contains("\"saved\":1");
+            assertThat(server.send(post(server, "uas:1", 0)).body()).contains("\"again\":[1]");
+        }
+    }
+
+    private static HttpRequest.Builder post(TestServer server, String identity, long aheadMs) {
+        int lat = IntStream.range(1, LINES)
+                .filter(each -> !isDown(Cells.leafAt(each * DEGREE, DEGREE)))
+                .findFirst()
+                .orElseThrow();
+        String line = "{'sensor':'sat','seq':1,'time':%d,'lat':%d,'lon':1,'identity':'%s'}"
+                .formatted(System.currentTimeMillis() + aheadMs, lat, identity);
+        return server.post("/v1/late-positions?partial=true", TestServer.ADMIN, line.replace('\'', '"'));
     }
 
     private CompletableFuture<ObservationPage> read(ObservationQuery query) {

@@ -180,7 +180,8 @@ final class HttpFront implements AutoCloseable {
         history = data.history();
         overflow = data.overflow();
         oldAlerts = data.oldAlerts();
-        webhooks = new WebhookSender(data.alerts(), oldAlerts, cluster.controller(), data.names(), clock);
+        webhooks = new WebhookSender(
+                data.alerts(), oldAlerts, cluster.controller(), data.names(), cluster.peers(), nodeIds, clock);
         webhooks.measureIn(metrics);
         archive = new ArchiveKeeper(
                 data.history(),

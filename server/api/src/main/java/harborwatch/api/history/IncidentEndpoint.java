@@ -185,7 +185,7 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
         var bundle = new IncidentBundle(this, extent, Optional.of(names), clock.millis());
         try {
             var out = new BufferedOutputStream(body, SLICE_BYTES);
-            bundle.write(out, by, clock.millis(), patiently(holds::all));
+            bundle.write(out, by, clock.millis(), holds.known());
             out.flush();
         } catch (IOException | RuntimeException e) {
             // By now the client may get only a broken connection.

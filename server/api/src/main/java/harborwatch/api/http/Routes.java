@@ -204,11 +204,11 @@ public final class Routes {
         audit.tell(listener, clock);
     }
 
-    /** The check may refuse an audit event by throwing. It is not asked about an admin's work, which must always go on. */
+    /** The check may refuse an audit event by throwing. It is not asked about an admin's work or a call of distress, which must always go on. */
     public void beforeAuditEvent(Consumer<AuditEvent> check) {
         audit.checkWith((request, auditEvent) -> {
             Access access = request.get(ACCESS);
-            if (access != Access.MANAGE && access != Access.RESCUE) {
+            if (access != Access.MANAGE && access != Access.RESCUE && access != Access.CALL) {
                 check.accept(auditEvent);
             }
         });

@@ -5,9 +5,11 @@ import harborwatch.services.access.Freshness;
 import harborwatch.services.access.Grant;
 import harborwatch.services.access.Tokens;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Decides whether a request's token lets it in. */
 final class TokenCheck {
@@ -66,12 +68,23 @@ final class TokenCheck {
             return;
         }
         request.request().pause();
-        Replies.when(request, freshness.confirm().handle((_, failure) -> failure == null), confirmed -> {
+        CompletableFuture<Void> sought = freshness
+                .confirm()
+                // Whoever repeats a sign-out takes 401 to mean that the session is over on every node.
+                .thenCompose(_ -> isSignOut(request, access) && tokens.isEndedSession(hash)
+                        ? tokens.confirmEndings()
+                        : CompletableFuture.allOf());
+        Replies.when(request, sought.handle((_, failure) -> failure == null), confirmed -> {
             request.request().resume();
             if (!request.response().closed()) {
                 request.put(WAS_SOUGHT, confirmed).next();
             }
         });
+    }
+
+    /** It is the only thing that any token may delete. */
+    private static boolean isSignOut(RoutingContext request, Access access) {
+        return access == Access.ANY_TOKEN && request.request().method().equals(HttpMethod.DELETE);
     }
 
     /** After {@link #awaitTokens}, and as often as the request needs. Only what is sure gets 401, which clients take as final. */

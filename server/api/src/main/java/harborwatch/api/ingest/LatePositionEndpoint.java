@@ -32,6 +32,7 @@ import harborwatch.services.sensors.LastKnown;
 import harborwatch.stream.commit.IdSet;
 import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.gateway.Outcome;
+import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,53 +66,69 @@ public record LatePositionEndpoint(
     private static final int POSTS_AT_ONCE = 4;
     private static final int CALLS_AT_ONCE = 50;
 
+    /** Distress has permits of its own, so other positions cannot keep it from being heard. */
+    private static final int POSTS_WITH_CALLS_AT_ONCE = 128;
+
     @Override
     public void addTo(Routes routes) {
         var posts = new Permits(POSTS_AT_ONCE);
+        var postsWithCalls = new Permits(POSTS_WITH_CALLS_AT_ONCE);
         routes.post("/v1/late-positions", Access.WRITE, MOST_BYTES, request -> {
             boolean isPartial = Params.flag(request, "partial");
             boolean isResent = request.request().headers().contains(ObservationFormat.RESENT_HEADER);
             UnknownKeys unknown = Params.unknownKeys(request);
-            Runnable release = posts.acquire(request);
-            request.addEndHandler(_ -> release.run());
-            Replies.when(
-                    request,
-                    save(
-                            new JsonBody(Params.body(request), unknown).read(),
-                            Routes.caller(request),
-                            isPartial,
-                            isResent,
-                            unknown),
-                    reply -> Replies.json(request, reply));
+            Submission lines = new JsonBody(Params.body(request), unknown).read();
+            Grant caller = Routes.caller(request);
+            long nowMs = clock.millis();
+            screen(lines, caller, nowMs);
+            List<AlertCommand> calls = callsIn(lines.batch(), caller, nowMs);
+            CompletableFuture<Void> heard =
+                    calls.isEmpty() ? CompletableFuture.allOf() : holding(postsWithCalls, request, () -> hear(calls));
+            CompletableFuture<ObjectNode> saved =
+                    holding(posts, request, () -> save(lines, isPartial, isResent, unknown, nowMs));
+            Replies.when(request, saved.thenCombine(heard, (reply, _) -> reply), reply -> Replies.json(request, reply));
         });
+    }
+
+    private static <T> CompletableFuture<T> holding(
+            Permits permits, RoutingContext request, Supplier<CompletableFuture<T>> work) {
+        return CompletableFuture.completedFuture(request)
+                .thenApply(permits::acquire)
+                .thenCompose(release ->
+                        CompletableFuture.allOf().thenCompose(_ -> work.get()).whenComplete((_, _) -> release.run()));
     }
 
     /** A sender that has not asked for a partial answer would take the lines in {@code again} for saved. */
     private CompletableFuture<ObjectNode> save(
-            Submission lines, Grant caller, boolean isPartial, boolean isResent, UnknownKeys unknown) {
-        long nowMs = clock.millis();
-        screen(lines, caller, nowMs);
+            Submission lines, boolean isPartial, boolean isResent, UnknownKeys unknown, long nowMs) {
         Observations rows = lines.batch();
-        CompletableFuture<Void> heard = hearCalls(rows, caller, nowMs);
         CompletableFuture<Set<Integer>> known =
                 isResent ? new SavedInTime(history).among(rows) : CompletableFuture.completedFuture(Set.of());
         for (int row = 0; row < rows.size(); row++) {
             rows.seq[row] = seqOf(rows, row);
+            // Only distress can be so far ahead, and it was not measured after it came.
+            rows.time[row] = isFuture(rows, row, nowMs) ? nowMs : rows.time[row];
             UntrackedReport.setLate(rows, row, nowMs);
         }
         return known.thenCompose(saved -> storeByShard(rows, saved))
                 .exceptionally(_ -> ContiguousSet.closedOpen(0, rows.size()))
-                .thenComposeAsync(left -> {
+                // A report that merely missed its time says nothing of where its craft was last.
+                .thenComposeAsync(left -> isResent ? CompletableFuture.completedFuture(left) : note(rows, left))
+                .thenApply(left -> {
                     if (!left.isEmpty() && !isPartial) {
                         throw new ApiException(503, "the cluster cannot take all of these now; send them again");
                     }
-                    var stored = new Observations();
-                    IntStream.range(0, rows.size())
-                            .filter(row -> !left.contains(row))
-                            .forEach(row -> stored.add(rows, row));
-                    return lastKnown.note(stored).thenApply(_ -> replyTo(lines, left, unknown));
-                })
-                .thenCombine(heard, (reply, _) -> reply);
+                    return replyTo(lines, left, unknown);
+                });
+    }
+
+    /** Makes the stored rows last known positions, and gives the rows that must be sent again. */
+    private CompletableFuture<SortedSet<Integer>> note(Observations rows, SortedSet<Integer> left) {
+        var stored = new Observations();
+        IntStream.range(0, rows.size()).filter(row -> !left.contains(row)).forEach(row -> stored.add(rows, row));
+        return lastKnown
+                .note(stored)
+                .handle((_, failure) -> failure == null ? left : ContiguousSet.closedOpen(0, rows.size()));
     }
 
     private static ObjectNode replyTo(Submission lines, SortedSet<Integer> left, UnknownKeys unknown) {
@@ -170,7 +187,7 @@ public record LatePositionEndpoint(
                 lines.refuse(row, row + 1, Verdict.MUTED, "an admin has muted this sensor");
             } else if (rows.identity[row] == Identity.NONE || UntrackedReport.isBearing(rows, row)) {
                 lines.refuse(row, row + 1, Verdict.INVALID, "a late position needs an identity, and is no bearing");
-            } else if (rows.time[row] > nowMs + Verdict.FUTURE_AFTER_MS) {
+            } else if (isFuture(rows, row, nowMs) && !DistressLane.isDistress(rows, row)) {
                 lines.refuse(row, row + 1, Verdict.FUTURE, Refusal.explain(Verdict.FUTURE, rows.time[row], nowMs));
             } else if (rows.time[row] < nowMs - LastKnown.KEPT_MS
                     && !DistressLane.isDistress(rows, row)
@@ -181,8 +198,12 @@ public record LatePositionEndpoint(
         lines.dropRefused();
     }
 
-    /** Distress is heard at any age. */
-    private CompletableFuture<Void> hearCalls(Observations rows, Grant caller, long nowMs) {
+    private static boolean isFuture(Observations rows, int row, long nowMs) {
+        return rows.time[row] > nowMs + Verdict.FUTURE_AFTER_MS;
+    }
+
+    /** Distress is heard whatever its date. */
+    private static List<AlertCommand> callsIn(Observations rows, Grant caller, long nowMs) {
         var calls = new ArrayList<AlertCommand>();
         for (int row = 0; row < rows.size(); row++) {
             char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
@@ -191,6 +212,10 @@ public record LatePositionEndpoint(
                         Signal.of(rows, row, condition, Math.min(nowMs, rows.time[row])), caller.id()));
             }
         }
+        return calls;
+    }
+
+    private CompletableFuture<Void> hear(List<AlertCommand> calls) {
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<AlertCommand> part : Lists.partition(calls, CALLS_AT_ONCE)) {
             done = done.thenCompose(_ -> desk.submit(part)).thenAccept(outcomes -> {

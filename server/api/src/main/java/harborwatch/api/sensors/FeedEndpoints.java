@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -106,17 +107,15 @@ public final class FeedEndpoints implements Endpoints {
         }
         Grant caller = Routes.caller(request);
         FeedHealth health = healthOf(Params.jsonBody(request), caller);
-        Replies.when(
-                request,
-                health.sources().isEmpty() ? board.forget(health.feed()) : board.enrol(health.feed(), caller.id()),
-                _ -> {
-                    byte[] bytes = Json.MAPPER.writeValueAsBytes(health);
-                    nodeIds.get().stream()
-                            .filter(node -> node != peers.self())
-                            .forEach(node -> peers.send(node, CHANNEL, ByteBuffer.wrap(bytes)));
-                    board.hear(health);
-                    Replies.json(request, Map.of("feed", health.feed()));
-                });
+        CompletableFuture<Void> saved = health.sources().isEmpty()
+                ? board.forget(health.feed())
+                : board.enrol(health.feed(), caller.id()).exceptionally(_ -> null);
+        byte[] bytes = Json.MAPPER.writeValueAsBytes(health);
+        nodeIds.get().stream()
+                .filter(node -> node != peers.self())
+                .forEach(node -> peers.send(node, CHANNEL, ByteBuffer.wrap(bytes)));
+        board.hear(health);
+        Replies.when(request, saved, _ -> Replies.json(request, Map.of("feed", health.feed())));
     }
 
     /** Its name begins with its token's, so that no sender can speak for another's feed. */

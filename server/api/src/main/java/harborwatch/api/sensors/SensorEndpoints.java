@@ -117,7 +117,9 @@ public final class SensorEndpoints implements Endpoints {
      */
     public void watch(long lowerNodesUp) {
         alarm.noteListening(ledger.now());
+        feeds.save();
         if (lowerNodesUp > 0) {
+            memory.dropUnsaved();
             watched = List.of();
             if (lowerNodesUp == 1) {
                 var _ = shared();

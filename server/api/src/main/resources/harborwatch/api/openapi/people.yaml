@@ -74,7 +74,7 @@ paths:
     delete:
       operationId: signOut
       summary: Ends the caller's session. Any other token stays valid, and leaves its sectors.
-      description: A session that the console opened ends together with its person's other sessions in that browser.
+      description: A session that the console opened ends together with its person's other sessions in that browser. After 503, send it again. Both 200 and 401 mean that no node honours the session.
       responses:
         '200': {description: Done., content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Error'}

@@ -80,7 +80,7 @@ paths:
       summary: Stores positions that are up to a day old, and moves no track
       parameters:
         - {name: partial, in: query, description: A shard that is down or busy fails only its own lines., schema: {type: boolean, default: false}}
-        - {name: Harbor-Resent, in: header, schema: {type: string}, description: These were sent as observations before. Those that were saved then are not stored again.}
+        - {name: Harbor-Resent, in: header, schema: {type: string}, description: These were sent as observations before. Those that were saved then are not stored again. None becomes a last known position.}
       requestBody:
         required: true
         description: Up to 1 MiB of lines, each with an identity.

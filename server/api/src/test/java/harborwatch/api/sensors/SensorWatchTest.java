@@ -53,6 +53,32 @@ public class SensorWatchTest implements Peers {
             metrics);
 
     @Test
+    void aSensorAndAFeedThatComeAndDieWithoutTheControllerAreMissedAndSavedLater() {
+        registry.loseController();
+        var alarmed = new HashSet<String>();
+        var batch = new Observations();
+        batch.add("radar", 1, nowMs.get(), 0, 0);
+        ofNode2.hear(batch, 0, 1);
+        var source = new FeedHealth.Source("tcp://a:1", 0, 0, 0, List.of(), null, null);
+        feeds.hear(new FeedHealth("feed:cape", 0, 0, 0, List.of(source), 0, false));
+        for (int round = 0; round < 360; round++, nowMs.addAndGet(SensorAlarm.WATCH_MS)) {
+            sensors.watch(0);
+            sensors.judge().exceptionally(_ -> null).join();
+            alarmed.addAll(dead);
+        }
+        assertThat(alarmed).containsOnly("radar", "feed:cape");
+
+        registry.regainController();
+        feeds.save();
+        sensors.judge().exceptionally(_ -> null).join();
+        assertThat(registry.table("sensors")).containsOnlyKeys("radar");
+        assertThat(registry.table("feeds")).containsOnlyKeys("feed:cape");
+
+        feeds.forget("feed:cape").join();
+        assertThat(feeds.all()).isEmpty();
+    }
+
+    @Test
     void aSensorIsDeadOnlyOnceItHasBeenSilentWhileTheClusterListened() {
         reportAndWatch();
         nowMs.addAndGet(1_800_000);

@@ -9,10 +9,23 @@ import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class StatedLimitsTest {
     private final long nowMs = System.currentTimeMillis();
+
+    @Test
+    void aShipHasOneLastKnownPositionHoweverAnOldRowSpellsHer() {
+        var node = new FakeNode();
+        String stale = "[%d,100000000,0,null,null]".formatted(nowMs - 60_000);
+        node.tables.put("last-known", Map.of("240000000", stale, "MMSI:240000001", stale));
+        var known = new LastKnown(node, InstantSource.system());
+        known.note(rows(1, nowMs)).join();
+
+        assertThat(known.in(Bbox.WORLD)).containsOnlyKeys("mmsi:240000000", "mmsi:240000001");
+        assertThat(known.in(Bbox.ofDegrees(-1, 9, 1, 11))).containsOnlyKeys("mmsi:240000001");
+    }
 
     @Test
     void aNewerPositionTakesNoOtherShipsRoom() {

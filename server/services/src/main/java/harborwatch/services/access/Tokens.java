@@ -234,8 +234,26 @@ public final class Tokens {
                 .skip(REVOKED_KEPT - 1)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
-        var _ = registry.update(ENDED_SESSIONS, Map.of(hash, Long.toString(clock.millis())), oldest);
-        return registry.update(TOKENS, Map.of(), Set.of(hash));
+        CompletableFuture<Void> marked = registry.update(
+                        ENDED_SESSIONS, Map.of(hash, Long.toString(clock.millis())), oldest)
+                .exceptionally(_ -> null);
+        return registry.update(TOKENS, Map.of(), Set.of(hash)).thenCompose(_ -> marked);
+    }
+
+    public boolean isEndedSession(String hash) {
+        return registry.table(ENDED_SESSIONS).containsKey(hash);
+    }
+
+    /** Completes once no node can honour a session that has ended here. Otherwise it fails with 503. */
+    public CompletableFuture<Void> confirmEndings() {
+        return freshness.reachAll().thenAccept(confirmation -> {
+            if (confirmation.mayStillWork()) {
+                throw new ApiException(
+                        503,
+                        "the session has ended, but may still work on nodes " + confirmation.unconfirmedNodes()
+                                + "; send this again until they have heard of it");
+            }
+        });
     }
 
     /** Calls {@code listener}, which must not block, after each change. */

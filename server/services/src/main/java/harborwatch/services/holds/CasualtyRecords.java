@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * With no archive, copies each casualty's own observations to the {@link Overflow} before they expire, from an hour before its call
  * until an hour after its distress is over. Its surroundings would not fit: at full load they take gigabytes for one call.
  */
-public record CasualtyRecords(Registry registry, Overflow overflow) implements CopiedObservations {
+public final class CasualtyRecords implements CopiedObservations {
     private static final String TABLE = "casualties";
     private static final long HOUR_MS = 3_600_000;
     /** Each copying makes a file on every node, and a row in the registry. */
@@ -56,9 +56,20 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
     /** By alert, how far its observations have been copied, and of which track. */
     record Progress(long track, long until) {}
 
+    private final Registry registry;
+    private final Overflow overflow;
+
+    /** The rows of progress that the registry has yet to take, as while the controller is down. */
+    private final Map<String, String> unsaved = new HashMap<>();
+
+    public CasualtyRecords(Registry registry, Overflow overflow) {
+        this.registry = registry;
+        this.overflow = overflow;
+    }
+
     @Override
     public Stream<Copy> touching(Period span) {
-        return overflow.touching(Bundle.Kind.CASUALTIES, span).stream()
+        return overflow.copiesTouching(Bundle.Kind.CASUALTIES, span).stream()
                 .map(bundle -> new Copy(bundle.span(), () -> {
                     var blocks = new ArrayList<ByteBuffer>();
                     // The read names this time as a gap in any case.
@@ -83,17 +94,29 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
         Map<Boolean, List<Alert>> byFlood = behind.stream()
                 .collect(Collectors.partitioningBy(
                         alert -> bySensor.getOrDefault(sensorOf(alert), 0L) > ALERTS_AT_ONCE));
-        byFlood.forEach((isFlood, some) -> copyIfDue(some, isFlood ? FLOODS : Bundle.ALL, source, nowMs, reachMs));
-        Set<String> gone = Sets.difference(
-                        registry.table(TABLE).keySet(),
-                        distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
-                .immutableCopy();
-        if (areAll && !gone.isEmpty()) {
-            registry.update(TABLE, Map.of(), gone).join();
+        var payers = new ArrayList<String>();
+        byFlood.forEach((isFlood, some) -> {
+            String payer = isFlood ? FLOODS : Bundle.ALL;
+            if (copyIfDue(some, payer, source, nowMs, reachMs)) {
+                payers.add(payer);
+            }
+        });
+        // Only the rest needs the controller.
+        payers.forEach(this::makeRoom);
+        Set<String> gone = areAll
+                ? Sets.difference(
+                                Sets.union(registry.table(TABLE).keySet(), unsaved.keySet()),
+                                distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
+                        .immutableCopy()
+                : Set.of();
+        unsaved.keySet().removeAll(gone);
+        if (!unsaved.isEmpty() || !gone.isEmpty()) {
+            registry.update(TABLE, Map.copyOf(unsaved), gone).join();
+            unsaved.clear();
         }
     }
 
-    private void copyIfDue(List<Alert> behind, String payer, Source source, long nowMs, long reachMs) {
+    private boolean copyIfDue(List<Alert> behind, String payer, Source source, long nowMs, long reachMs) {
         // A later report may yet arrive, so what follows this is copied again next time.
         long finalMs = nowMs - Gaps.LATEST_MS;
         List<Alert> next = behind.stream()
@@ -102,7 +125,7 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
                 .toList();
         // All go along with one that is due, so that they share its file.
         if (next.isEmpty() || copiedUntil(next.getFirst()) > finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4)) {
-            return;
+            return false;
         }
         var found = new TrackedObservations();
         var progress = new HashMap<String, String>();
@@ -116,7 +139,8 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
                     Json.MAPPER.writeValueAsString(new Progress(alert.track(), Math.min(finalMs, span.to()))));
         }
         save(found, payer);
-        registry.update(TABLE, progress, Set.of()).join();
+        unsaved.putAll(progress);
+        return true;
     }
 
     /** A track has the radar's plots too, and an identity the late positions and the calls, which are on no track. */
@@ -148,12 +172,15 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
                 .mapToObj(from -> all.pick(IntStream.range(from, Math.min(all.size(), from + ROWS_OF_A_BLOCK))
                         .toArray()))
                 .toList();
-        overflow.add(
+        overflow.addCopies(
                 Bundle.Kind.CASUALTIES,
                 payer,
                 blocks,
                 block -> new Period(block.rows().time[0], block.rows().time[block.size() - 1]),
                 CopiedObservations::encode);
+    }
+
+    private void makeRoom(String payer) {
         List<Bundle> kept = overflow.touching(Bundle.Kind.CASUALTIES, new Period(0, Long.MAX_VALUE)).stream()
                 .filter(bundle -> bundle.payer().equals(payer))
                 .toList();
@@ -177,7 +204,8 @@ public record CasualtyRecords(Registry registry, Overflow overflow) implements C
     }
 
     private Stream<Progress> progressOf(Alert alert) {
-        return Stream.ofNullable(registry.table(TABLE).get(keyOf(alert)))
+        return Stream.ofNullable(
+                        unsaved.getOrDefault(keyOf(alert), registry.table(TABLE).get(keyOf(alert))))
                 .map(row -> Json.MAPPER.readValue(row, Progress.class));
     }
 

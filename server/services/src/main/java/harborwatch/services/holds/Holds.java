@@ -88,14 +88,14 @@ public record Holds(Registry registry) {
 
     /** The latest period first. */
     public CompletableFuture<List<Hold>> all() {
-        return registry.sync()
-                .thenApplyAsync(
-                        _ -> rows().filter(hold -> hold.released == null)
-                                .sorted(Comparator.comparingLong(Hold::from)
-                                        .reversed()
-                                        .thenComparing(Hold::id))
-                                .toList(),
-                        HeavyReads.POOL);
+        return registry.sync().thenApplyAsync(_ -> known(), HeavyReads.POOL);
+    }
+
+    /** The same, by this node's copy. */
+    public List<Hold> known() {
+        return rows().filter(hold -> hold.released == null)
+                .sorted(Comparator.comparingLong(Hold::from).reversed().thenComparing(Hold::id))
+                .toList();
     }
 
     public boolean hasRoomFor(String id) {

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -131,6 +132,19 @@ public final class Overflow {
                 .toList();
     }
 
+    /** The same, with those on this node's disk that are yet to be listed. */
+    public List<Bundle> copiesTouching(Bundle.Kind kind, Period span) {
+        Map<String, String> table = registry.table(TABLE);
+        Stream<Bundle> unknown = copies.held().stream()
+                .filter(name -> !table.containsKey(name) && Bundle.isName(name))
+                .map(Bundle::named)
+                .filter(bundle -> bundle.kind() == kind && bundle.span().overlaps(span));
+        return Stream.concat(touching(kind, span).stream(), unknown)
+                .distinct()
+                .sorted(Comparator.comparingLong(bundle -> bundle.span().from()))
+                .toList();
+    }
+
     /** A payer's oldest, as far as they are beyond its room. */
     public List<Bundle> surplus(Bundle.Kind kind, String payer) {
         return surplus(kind, payer, 1);
@@ -155,6 +169,25 @@ public final class Overflow {
     /** Blocks until they are saved. If it throws, some may be. */
     public <T> void add(
             Bundle.Kind kind, String payer, List<T> records, Function<T, Period> spanOf, Function<T, byte[]> encoder) {
+        pack(kind, payer, records, spanOf, encoder, this::add);
+    }
+
+    /** The same for copies, which need no controller: what it cannot list now, {@link #tend} lists later. */
+    public <T> void addCopies(
+            Bundle.Kind kind, String payer, List<T> records, Function<T, Period> spanOf, Function<T, byte[]> encoder) {
+        pack(kind, payer, records, spanOf, encoder, (bundle, content) -> {
+            copies.spread(bundle, content);
+            list(bundle).exceptionally(_ -> null).join();
+        });
+    }
+
+    private static <T> void pack(
+            Bundle.Kind kind,
+            String payer,
+            List<T> records,
+            Function<T, Period> spanOf,
+            Function<T, byte[]> encoder,
+            BiConsumer<Bundle, byte[]> taker) {
         for (Iterator<T> left = records.iterator(); left.hasNext(); ) {
             var out = new ByteWriter();
             var span = new Period(Long.MAX_VALUE, 0);
@@ -164,7 +197,7 @@ public final class Overflow {
                 span = span.spanning(spanOf.apply(next));
             }
             byte[] content = out.toBytes();
-            add(Bundle.of(kind, payer, new Period(Math.max(0, span.from()), span.to()), content), content);
+            taker.accept(Bundle.of(kind, payer, new Period(Math.max(0, span.from()), span.to()), content), content);
         }
     }
 
@@ -174,7 +207,11 @@ public final class Overflow {
             throw new FormatException(bundle.name() + " is damaged");
         }
         copies.spread(bundle, content);
-        registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of()).join();
+        list(bundle).join();
+    }
+
+    private CompletableFuture<Void> list(Bundle bundle) {
+        return registry.update(TABLE, Map.of(bundle.name(), LISTED), Set.of());
     }
 
     /** Blocks. Empty if no member has it any more. Throws if one that may have it does not answer. */

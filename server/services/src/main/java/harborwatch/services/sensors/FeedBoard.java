@@ -1,9 +1,12 @@
 package harborwatch.services.sensors;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
 import harborwatch.services.ApiException;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,14 +14,20 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Every feed's last word. The registry has only their names, so that one is missed also after all nodes have restarted.
- * Thread-safe.
+ * A node that has heard a feed come or go acts on that at once, and tells the registry when it can. Thread-safe.
  */
 public final class FeedBoard {
     private static final String TABLE = "feeds";
     private static final int MOST_FEEDS = 1_000;
     private static final int MOST_OF_A_TOKEN = 200;
 
+    /** In the row of a feed that another node has enrolled, until it next reports. */
+    private static final String UNKNOWN_TOKEN = "";
+
     private record Word(FeedHealth health, long heardMs) {}
+
+    /** By feed, whether it has come or gone, while the registry says otherwise. */
+    private final Map<String, Boolean> unsaved = new HashMap<>();
 
     private final Registry registry;
     private final InstantSource clock;
@@ -30,19 +39,38 @@ public final class FeedBoard {
     public FeedBoard(Registry registry, InstantSource clock) {
         this.registry = registry;
         this.clock = clock;
+        registry.watch(TABLE, this::dropSaved);
     }
 
-    /** From now on it is expected to report. */
-    public CompletableFuture<Void> enrol(String feed, String token) {
+    /** From now on it is expected to report. It throws at once if there is no room. */
+    public synchronized CompletableFuture<Void> enrol(String feed, String token) {
         Map<String, String> known = registry.table(TABLE);
-        if (known.containsKey(feed)) {
+        if (!known.getOrDefault(feed, UNKNOWN_TOKEN).equals(UNKNOWN_TOKEN)) {
             return CompletableFuture.allOf();
         }
-        if (known.size() >= MOST_FEEDS
-                || known.values().stream().filter(token::equals).count() >= MOST_OF_A_TOKEN) {
+        String holder = feed.substring(0, feed.lastIndexOf('/') + 1);
+        Set<String> all = expected();
+        long ofToken = all.stream()
+                .filter(other -> token.equals(known.get(other))
+                        || (known.getOrDefault(other, UNKNOWN_TOKEN).equals(UNKNOWN_TOKEN) && other.startsWith(holder)))
+                .count();
+        if (!all.contains(feed) && (all.size() >= MOST_FEEDS || ofToken >= MOST_OF_A_TOKEN)) {
             throw new ApiException(409, "too many feeds are known; an admin can forget those that are gone");
         }
         return registry.update(TABLE, Map.of(feed, token), Set.of());
+    }
+
+    /** For each node to call regularly, so one call that fails needs no repeat. */
+    public synchronized void save() {
+        if (!unsaved.isEmpty()) {
+            var _ = registry.update(
+                    TABLE,
+                    Maps.toMap(unsavedThat(true), _ -> UNKNOWN_TOKEN),
+                    unsavedThat(false),
+                    unsavedThat(true).stream()
+                            .map(feed -> new Registry.Expected(TABLE, feed, null))
+                            .toList());
+        }
     }
 
     /** Until it reports again. */
@@ -52,19 +80,37 @@ public final class FeedBoard {
                 : CompletableFuture.allOf();
     }
 
-    public void hear(FeedHealth health) {
+    /** A feed with no sources has gone. */
+    public synchronized void hear(FeedHealth health) {
         words.put(health.feed(), new Word(health, clock.millis()));
+        unsaved.put(health.feed(), !health.sources().isEmpty());
+        dropSaved();
     }
 
     /** By name. One that this node has yet to hear counts as silent since it was first looked for. */
     public List<FeedHealth> all() {
         long nowMs = clock.millis();
         Map<String, String> muted = registry.table(SensorMemory.MUTED);
-        return registry.table(TABLE).keySet().stream()
+        return expected().stream()
                 .sorted()
                 .map(feed -> words.computeIfAbsent(
                         feed, _ -> new Word(new FeedHealth(feed, 0, 0, 0, List.of(), 0, false), nowMs)))
                 .map(word -> word.health.aged(Math.abs(nowMs - word.heardMs), muted.containsKey(word.health.feed())))
                 .toList();
+    }
+
+    private synchronized Set<String> expected() {
+        return Sets.difference(Sets.union(registry.table(TABLE).keySet(), unsavedThat(true)), unsavedThat(false))
+                .immutableCopy();
+    }
+
+    private Set<String> unsavedThat(boolean haveCome) {
+        return Set.copyOf(
+                Maps.filterValues(unsaved, hasCome -> hasCome == haveCome).keySet());
+    }
+
+    private synchronized void dropSaved() {
+        unsaved.entrySet()
+                .removeIf(feed -> feed.getValue() == registry.table(TABLE).containsKey(feed.getKey()));
     }
 }

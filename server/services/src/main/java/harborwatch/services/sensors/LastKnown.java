@@ -1,12 +1,15 @@
 package harborwatch.services.sensors;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import harborwatch.control.Refusal;
 import harborwatch.control.registry.Registry;
 import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.Observations;
+import harborwatch.model.TypedIdentity;
 import harborwatch.model.UntrackedReport;
 import harborwatch.services.Json;
 import java.time.Duration;
@@ -32,6 +35,8 @@ public record LastKnown(Registry registry, InstantSource clock) {
     private static final int MOST = 20_000;
     private static final int MOST_IN_A_CHANGE = 250;
     private static final int TRIES = 4;
+    private static final BinaryOperator<Position> NEWER =
+            BinaryOperator.maxBy(Comparator.comparingLong(Position::time));
 
     /** A row is these as a JSON array, so a new one goes last. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -66,16 +71,14 @@ public record LastKnown(Registry registry, InstantSource clock) {
                 .toList();
     }
 
-    /** By identity. */
+    /** By identity. Rows from before identities had one form can be under other spellings. */
     public Map<String, Position> in(Bbox box) {
         long oldestMs = clock.millis() - KEPT_MS;
         var found = new TreeMap<String, Position>();
-        registry.table(TABLE).forEach((identity, row) -> {
-            Position position = Position.decode(row);
-            if (position.time >= oldestMs && box.contains(position.latE7, position.lonE7)) {
-                found.put(identity, position);
-            }
-        });
+        registry.table(TABLE)
+                .forEach(
+                        (identity, row) -> found.merge(TypedIdentity.inOneForm(identity), Position.decode(row), NEWER));
+        found.values().removeIf(position -> position.time < oldestMs || !box.contains(position.latE7, position.lonE7));
         return found;
     }
 
@@ -93,10 +96,7 @@ public record LastKnown(Registry registry, InstantSource clock) {
     public CompletableFuture<Void> note(Observations rows) {
         var newest = new HashMap<String, Position>();
         for (int row = 0; row < rows.size(); row++) {
-            newest.merge(
-                    Identity.text(rows.identity[row], rows.identityText[row]),
-                    Position.of(rows, row),
-                    BinaryOperator.maxBy(Comparator.comparingLong(Position::time)));
+            newest.merge(Identity.text(rows.identity[row], rows.identityText[row]), Position.of(rows, row), NEWER);
         }
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (var part : Iterables.partition(newest.entrySet(), MOST_IN_A_CHANGE)) {
@@ -105,12 +105,13 @@ public record LastKnown(Registry registry, InstantSource clock) {
         return done;
     }
 
-    /** Refused if another node has meanwhile written one of them, which may be newer. */
+    /** Only a refusal is tried again. It means that another node has meanwhile written one of them, which may be newer. */
     private CompletableFuture<Void> write(List<Map.Entry<String, Position>> positions, int tries) {
-        return registry.sync()
+        return CompletableFuture.allOf()
                 .thenComposeAsync(_ -> replaceOlder(positions))
-                .exceptionallyCompose(
-                        failure -> tries > 1 ? write(positions, tries - 1) : CompletableFuture.failedFuture(failure));
+                .exceptionallyCompose(failure -> tries > 1 && Throwables.getRootCause(failure) instanceof Refusal
+                        ? registry.sync().thenCompose(_ -> write(positions, tries - 1))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Void> replaceOlder(List<Map.Entry<String, Position>> positions) {

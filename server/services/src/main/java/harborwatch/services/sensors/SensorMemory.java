@@ -35,6 +35,9 @@ public final class SensorMemory {
     private final Registry registry;
     private final Map<String, SensorHabits> learnt = new HashMap<>();
 
+    /** The first habits of the sensors that the registry has yet to take, as while the controller is down. */
+    private final Map<String, SensorHabits> unsaved = new HashMap<>();
+
     public SensorMemory(Registry registry) {
         this.registry = registry;
     }
@@ -46,6 +49,10 @@ public final class SensorMemory {
             SensorHabits own = learnt.getOrDefault(sensor, saved);
             all.put(sensor, own.lastHeard() >= saved.lastHeard() ? own : saved);
         });
+        unsaved.entrySet()
+                .removeIf(each ->
+                        all.containsKey(each.getKey()) || each.getValue().lastHeard() <= forgottenAt(each.getKey()));
+        unsaved.forEach((sensor, first) -> all.put(sensor, learnt.getOrDefault(sensor, first)));
         // What a wrong clock taught is learnt anew.
         all.values().removeIf(habits -> habits.lastHeard() > now + NEW_WITHIN_MS);
         return all;
@@ -64,19 +71,20 @@ public final class SensorMemory {
                 continue;
             }
             if (before == null) {
-                boolean isNew = now - heard < NEW_WITHIN_MS
-                        && heard > Long.parseLong(registry.table(FORGOTTEN).getOrDefault(sensor, "0"));
+                boolean isNew = now - heard < NEW_WITHIN_MS && heard > forgottenAt(sensor);
                 if (isNew
                         && health.traffic().hasSaved()
                         && health.traffic().bursts() > 0
-                        && puts.size() < MAX_SENSORS) {
+                        && unsaved.size() < MAX_SENSORS) {
+                    unsaved.put(sensor, SensorHabits.first(heard));
                     puts.put(sensor, SensorHabits.first(heard).encode());
                 }
             } else {
                 SensorHabits habits =
                         before.after(heard, health.traffic().bursts(), health.rangeBiasM(), health.bearingBiasDeg());
                 learnt.put(sensor, habits);
-                if (isNews(habits, SensorHabits.decode(table.getOrDefault(sensor, before.encode())), now)) {
+                if (unsaved.containsKey(sensor)
+                        || isNews(habits, SensorHabits.decode(table.getOrDefault(sensor, before.encode())), now)) {
                     puts.put(sensor, habits.encode());
                 }
             }
@@ -93,6 +101,15 @@ public final class SensorMemory {
         return puts.isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : registry.update(TABLE, puts, forgotten, expected);
+    }
+
+    /** For a node that leaves the learning to another. */
+    public synchronized void dropUnsaved() {
+        unsaved.clear();
+    }
+
+    private long forgottenAt(String sensor) {
+        return Long.parseLong(registry.table(FORGOTTEN).getOrDefault(sensor, "0"));
     }
 
     /** Until it reports again. */

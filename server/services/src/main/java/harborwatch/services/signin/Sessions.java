@@ -132,13 +132,14 @@ public final class Sessions {
                 : CompletableFuture.allOf();
     }
 
-    /** Ends a session and its person's others in the same browser. Its own goes last, so that it can try again. */
+    /** Ends a session and its person's others in the same browser. Its own goes last, so that it can try again. It is confirmed as a revocation is. */
     public CompletableFuture<Void> signOut(Grant grant) {
         return registry.sync()
                 .thenCompose(_ -> CompletableFuture.allOf(inBrowserOf(grant)
                         .map(other -> end(other, "its person signed out in another tab"))
                         .toArray(CompletableFuture[]::new)))
-                .thenCompose(_ -> end(grant, "its person signed out"));
+                .thenCompose(_ -> end(grant, "its person signed out"))
+                .thenCompose(_ -> tokens.confirmEndings());
     }
 
     private Stream<Grant> inBrowserOf(Grant grant) {

@@ -16,6 +16,7 @@ import harborwatch.picture.alerts.AlertSource;
 import harborwatch.services.Json;
 import harborwatch.services.alerts.AlertJson;
 import harborwatch.services.alerts.OldAlerts;
+import harborwatch.stream.cluster.Peers;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -73,15 +75,24 @@ public final class WebhookSender {
     private final OldAlerts old;
     private final Registry registry;
     private final AlertJson json;
+    private final Failures failures;
     private final InstantSource clock;
     private volatile long rank;
 
-    public WebhookSender(AlertSource alerts, OldAlerts old, Registry registry, Names names, InstantSource clock) {
+    public WebhookSender(
+            AlertSource alerts,
+            OldAlerts old,
+            Registry registry,
+            Names names,
+            Peers peers,
+            Supplier<? extends Collection<Integer>> nodes,
+            InstantSource clock) {
         this.alerts = alerts;
         this.old = old;
         this.registry = registry;
         this.clock = clock;
         json = new AlertJson(names);
+        failures = new Failures(peers, nodes, clock);
     }
 
     /**
@@ -91,9 +102,15 @@ public final class WebhookSender {
      */
     public synchronized CompletableFuture<Void> send(long lowerNodesUp) {
         rank = lowerNodesUp;
-        Map<String, String> hooks = Maps.filterKeys(registry.table(Webhook.TABLE), name -> failingNodes(name) >= rank);
+        Map<String, String> hooks = Maps.filterKeys(
+                registry.table(Webhook.TABLE), name -> Math.max(failingNodes(name), failures.countOf(name)) >= rank);
         deliveries.entrySet().removeIf(each -> !each.getValue().setting.equals(hooks.get(each.getKey())));
         hooks.forEach((name, setting) -> deliveries.computeIfAbsent(name, _ -> new Delivery(name, setting)));
+        List<String> failing = List.copyOf(
+                Maps.filterValues(deliveries, each -> each.hasFailed).keySet());
+        if (!failing.isEmpty()) {
+            failures.tell(rank, failing);
+        }
         return CompletableFuture.allOf(
                 deliveries.values().stream().map(Delivery::goOn).toArray(CompletableFuture[]::new));
     }
@@ -118,6 +135,7 @@ public final class WebhookSender {
         return alert.on() == Cause.DISTRESS && alert.priority() == Priority.EMERGENCY;
     }
 
+    /** As saved, which outlasts a restart, and is all that a node of 0.14.0 goes by. */
     private long failingNodes(String name) {
         return Long.parseLong(registry.table(Webhook.PROGRESS).getOrDefault(Webhook.failuresKey(name), "0"));
     }
@@ -154,9 +172,10 @@ public final class WebhookSender {
         private final Map<Boolean, Long> rejectedMs = new HashMap<>();
 
         private CompletableFuture<Void> round = CompletableFuture.allOf();
-        /** It is not waited for, since new distress must go out while the archive is slow. */
+        /** It is not waited for, since new distress must go out while the archive or the controller is slow. */
         private @Nullable CompletableFuture<Recalled> recalling;
 
+        private volatile boolean hasFailed;
         private long untilMs;
         private long lastSavedMs;
         private long failedMs;
@@ -200,6 +219,7 @@ public final class WebhookSender {
         }
 
         private void noteFailing(boolean isFailing) {
+            hasFailed = isFailing;
             long before = failingNodes(name);
             long now = isFailing ? Math.max(before, rank + 1) : Math.min(before, rank);
             if (now != before) {
@@ -251,17 +271,19 @@ public final class WebhookSender {
                 recalling = null;
                 advanceTo(recalled.untilMs);
             } else if (recalling != null && recalling.isCompletedExceptionally()) {
-                // The archive has an alert of its own.
+                // The progress waits. The archive has an alert of its own.
                 recalling = null;
             } else if (recalling == null && changed.missingShards().isEmpty()) {
-                if (nowMs - untilMs > OVERLAP_MS) {
-                    // A shard may just have dropped some.
-                    registry.sync().join();
-                }
-                if (old.areKeptIn(due)) {
-                    recalling = recall(untilMs, nowMs);
-                } else {
+                long sinceMs = untilMs;
+                // A shard may just have dropped some.
+                CompletableFuture<Void> known =
+                        nowMs - sinceMs > OVERLAP_MS ? registry.sync() : CompletableFuture.allOf();
+                if (known.state() == Future.State.SUCCESS && !old.areKeptIn(due)) {
                     advanceTo(nowMs);
+                } else {
+                    recalling = known.thenCompose(_ -> old.areKeptIn(due)
+                            ? recall(sinceMs, nowMs)
+                            : CompletableFuture.completedFuture(new Recalled(List.of(), nowMs)));
                 }
             }
             return false;

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The nodes of an {@link Overflow}, with disks in memory. */
+/** The nodes of an {@link Overflow}, with disks and links in memory. */
 public final class FakeDisks {
     public final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Machine> machines = new TreeMap<>();
@@ -41,6 +41,10 @@ public final class FakeDisks {
         return overflows.get(node - 1);
     }
 
+    public Peers peersOf(int node) {
+        return Objects.requireNonNull(machines.get(node));
+    }
+
     public Map<String, byte[]> filesOf(int node) {
         return Objects.requireNonNull(machines.get(node)).files;
     }
@@ -48,6 +52,7 @@ public final class FakeDisks {
     private final class Machine implements Peers, ObjectStore {
         final Map<String, byte[]> files = new ConcurrentHashMap<>();
         private final Map<String, Responder> responders = new HashMap<>();
+        private final Map<String, Listener> listeners = new HashMap<>();
         private final int id;
 
         Machine(int id) {
@@ -60,10 +65,18 @@ public final class FakeDisks {
         }
 
         @Override
-        public void send(int node, String channel, ByteBuffer message) {}
+        public void send(int node, String channel, ByteBuffer message) {
+            Listener listener =
+                    Objects.requireNonNull(machines.get(node)).listeners.get(channel);
+            if (listener != null && !down.contains(node)) {
+                listener.onMessage(id, message.slice());
+            }
+        }
 
         @Override
-        public void listen(String channel, Listener listener) {}
+        public void listen(String channel, Listener listener) {
+            listeners.put(channel, listener);
+        }
 
         @Override
         public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {

@@ -40,6 +40,17 @@ public final class FakeNode implements Registry, Freshness {
 
     private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
 
+    /** From now on every change and every sync fails. */
+    public void loseController() {
+        unanswered = true;
+        commit = CompletableFuture.failedFuture(new IOException("the controller does not answer"));
+    }
+
+    public void regainController() {
+        unanswered = false;
+        commit = CompletableFuture.allOf();
+    }
+
     @Override
     public Map<String, String> table(String name) {
         return tables.getOrDefault(name, Map.of());

@@ -1,6 +1,7 @@
 package harborwatch.services.holds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.observations.Cursor;
@@ -35,6 +36,25 @@ class CasualtyRecordsTest {
     private FakeDisks disks = new FakeDisks(registry, 3, 1 << 20);
     private final TrackedObservations saved = new TrackedObservations();
     private long now = START;
+
+    @Test
+    void withoutTheControllerEachStretchIsCopiedOnceAndCanBeRead() {
+        registry.loseController();
+        CasualtyRecords records = on(1);
+        List<Alert> calls = List.of(callOn(7, "dsc"));
+        var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
+        for (int minute = 0; minute < 120; minute++, now += MINUTE) {
+            report("radar", minute, 7, false);
+            var _ = catchThrowable(() -> records.copy(calls, true, source, now, REACH));
+        }
+        assertThat(expired(LongSet.of(7), Identity.NONE))
+                .isEqualTo(LongStream.range(0, 50).boxed().toList());
+        assertThat(disks.filesOf(1)).hasSizeLessThan(20);
+
+        registry.regainController();
+        IntStream.range(0, 3).forEach(_ -> disks.on(2).tend().join());
+        assertThat(disks.on(1).all()).hasSameSizeAs(disks.filesOf(1).keySet());
+    }
 
     @Test
     void aCasualtysObservationsOutlastTheirRetentionAndTheNodeThatCopiedThem() {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,7 @@ class WebhookSenderTest {
     private final Alert dropped = FakeShards.closedAt(0xabc, START + 1);
     private final HttpServer receiver;
     private Overflow overflow = FakeDisks.ofOneNode(registry);
+    private final FakeDisks links = new FakeDisks(registry, 3, 0);
     private int laterAlerts;
     private long skippedMs;
     private volatile boolean isUnreachable;
@@ -99,6 +101,47 @@ class WebhookSenderTest {
             }
             assertThat(received()).hasSize(round);
         }
+    }
+
+    @Test
+    void soItDoesWithoutTheControllerAndStopsOnceTheFirstCanAgain() {
+        registry.loseController();
+        shards.alerts.clear();
+        var nowMs = new AtomicLong(START);
+        List<WebhookSender> nodes = List.of(senderOn(1, nowMs), senderOn(2, nowMs), senderOn(3, nowMs));
+        IntConsumer passWithFailing = failing -> {
+            shards.alerts.add(FakeShards.closedAt(shards.alerts.size() + 1, nowMs.get()));
+            for (int second = 0; second < 20; second++, nowMs.addAndGet(1_000)) {
+                for (int rank = 0; rank < nodes.size(); rank++) {
+                    isUnreachable = rank < failing;
+                    nodes.get(rank).send(rank).join();
+                }
+            }
+        };
+        passWithFailing.accept(2);
+        assertThat(received()).containsExactly("1");
+
+        passWithFailing.accept(0);
+        posts.clear();
+        passWithFailing.accept(0);
+        assertThat(received()).containsExactly("3");
+    }
+
+    @Test
+    void withoutTheControllerASenderThatIsBehindPostsAtOnceAndHoldsItsProgress() {
+        registry.loseController();
+        shards.alerts.clear();
+        var nowMs = new AtomicLong(NOW);
+        WebhookSender sender = senderAt(nowMs);
+        for (int second = 1; second <= 10; second++) {
+            shards.alerts.add(FakeShards.closedAt(second, nowMs.addAndGet(1_000)));
+            sender.send(0).join();
+            assertThat(received()).hasSize(second);
+        }
+
+        shards.alerts.add(dropped);
+        sender.send(0).join();
+        assertThat(received()).contains("abc");
     }
 
     @Test
@@ -184,11 +227,17 @@ class WebhookSenderTest {
     }
 
     private WebhookSender senderAt(AtomicLong nowMs) {
+        return senderOn(1, nowMs);
+    }
+
+    private WebhookSender senderOn(int node, AtomicLong nowMs) {
         return new WebhookSender(
                 shards,
                 new OldAlerts(registry, Optional.empty(), overflow),
                 registry,
                 _ -> null,
+                links.peersOf(node),
+                () -> List.of(1, 2, 3),
                 () -> Instant.ofEpochMilli(nowMs.get()));
     }
 
@@ -251,7 +300,14 @@ class WebhookSenderTest {
     }
 
     private WebhookSender senderOver(OldAlerts old) {
-        return new WebhookSender(shards, old, registry, _ -> null, () -> Instant.ofEpochMilli(NOW + skippedMs));
+        return new WebhookSender(
+                shards,
+                old,
+                registry,
+                _ -> null,
+                links.peersOf(1),
+                () -> List.of(1),
+                () -> Instant.ofEpochMilli(NOW + skippedMs));
     }
 
     private List<String> received() {
