@@ -1,6 +1,6 @@
 # Where the manual promised less than the brief
 
-A review of the manual of 0.6.0 found 21 such places. The brief's wording stands in each. A linked bug that is still open is a [known issue](../docs/known-issues.md), and its file gives its state.
+A review of the manual of 0.6.0 found 21 such places. The brief's wording stands in each. A linked bug that is still open is a [known issue](../README.md#known-issues), and its file gives its state.
 
 | | the manual said | what came of it |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Bugs
 
-There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md),
-except for the limits, whose line `Manual` names the page that describes them.
+There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+One that is shown to have no fix has a line `Manual`, which names the page that describes it.
 
 ## Saved data
 
@@ -47,7 +47,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | fixed |
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
-| [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | unavoidable |
+| [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | **open** |
 | [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
@@ -63,7 +63,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [line-with-two-ids](line-with-two-ids.md) | A line that gave `seq` or `sensor` twice was known by the first to a busy gateway, and saved under the last | fixed |
 | [locked-bucket-takes-nothing](locked-bucket-takes-nothing.md) | A bucket with Object Lock refused every upload | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
-| [memory-snapshot-loses-saved](memory-snapshot-loses-saved.md) | A virtual machine that is restored with its memory can lose saved reports, if the only other node that has them fails | unavoidable |
+| [memory-snapshot-loses-saved](memory-snapshot-loses-saved.md) | A virtual machine that is restored with its memory can lose saved reports, if the only other node that has them fails | **open** |
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
 | [missing-segment-taken-for-expiry](missing-segment-taken-for-expiry.md) | A replica that had lost a segment of observations answered without it | fixed |
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
@@ -81,6 +81,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [reheard-name-not-restored](reheard-name-not-restored.md) | After a cluster had lost a ship's new name, a restore brought that back even if the old one had been posted again since | fixed |
 | [remade-shard-overwrites-first](remade-shard-overwrites-first.md) | A shard that was made again after a vouch deleted the only copy of the first | fixed |
 | [repeated-note-dropped-after-merge](repeated-note-dropped-after-merge.md) | After two alerts are merged, a second note with the same words is confirmed and dropped | fixed |
+| [replaced-node-takes-overflow-along](replaced-node-takes-overflow-along.md) | With no archive, replacing a lone node lost the older half of the audit log | fixed |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
@@ -323,12 +324,15 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [squawk-lands-on-neighbouring-address](squawk-lands-on-neighbouring-address.md) | One wrong bit gave an emergency squawk to another aircraft | fixed |
 | [stalled-link-leaves-false-alarm](stalled-link-leaves-false-alarm.md) | A stalled link leaves or revives the alarm of a ship that has cancelled | fixed |
 | [stalled-nameless-call-sounds-twice](stalled-nameless-call-sounds-twice.md) | A nameless report of distress on a named ship has two alerts, if her shard had just gone down | fixed |
+| [table-drops-emergency-flag](table-drops-emergency-flag.md) | An emergency in a table was dropped with no note | fixed |
+| [table-gives-observers-place](table-gives-observers-place.md) | Of two columns for one value, a table's wrong one was read with no note | fixed |
 | [tak-alarm-cancelled-by-node-restart](tak-alarm-cancelled-by-node-restart.md) | Stopping a node made `cot` cancel the 911 alert of a casualty that was out of its box | fixed |
 | [tak-misses-cancellation](tak-misses-cancellation.md) | If distress ends while `cot` reconnects to TAK, the 911 alert is never cancelled | fixed |
 | [takeover-puts-call-on-wrong-ship](takeover-puts-call-on-wrong-ship.md) | While a shard changes its worker, a call goes only to a namesake on another | fixed |
 | [takeover-refuses-calls-with-429](takeover-refuses-calls-with-429.md) | During a takeover a healthy node refuses calls with 429, after which a sender need not repeat them | fixed |
 | [text-does-not-settle-distress](text-does-not-settle-distress.md) | A safety text may raise an emergency though it is no call, or only a warning though it is one | unavoidable |
 | [text-ends-stale-distress](text-ends-stale-distress.md) | A casualty's safety text ends its acknowledged, stale emergency | fixed |
+| [typed-minutes-read-as-degrees](typed-minutes-read-as-degrees.md) | A typed position with a mark of minutes was read as decimal degrees | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
 | [undone-identify-loses-a-casualty](undone-identify-loses-a-casualty.md) | Taking back an `identify` of one casualty as another leaves one of them with no alert | fixed |
 | [undone-merge-leaves-fire-on-wrong-ship](undone-merge-leaves-fire-on-wrong-ship.md) | After a merge is undone, one ship's text of fire stays on the other | fixed |
@@ -455,8 +459,8 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [full-quota-stops-node](full-quota-stops-node.md) | A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations | fixed |
 | [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of tracks could take over 3 s to replace | fixed |
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
-| [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | unavoidable |
-| [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | unavoidable |
+| [h2-power-cut-needs-a-vouch](h2-power-cut-needs-a-vouch.md) | After a power cut of all nodes that one machine does not survive, its logs wait until the operator vouches for the others | **open** |
+| [h4-shard-needs-its-own-majority](h4-shard-needs-its-own-majority.md) | In a cluster of over five nodes, a shard stops if most of its own five copies are down, though most nodes are up | **open** |
 | [handoff-of-heavy-alerts-has-no-bound](handoff-of-heavy-alerts-has-no-bound.md) | Tracks that have over 32 MiB of alerts and notes between them cannot change shard in one step | fixed |
 | [late-backlog-adopts-wrong-clocks](late-backlog-adopts-wrong-clocks.md) | One late backlog made a cluster adopt the wrong clocks that it had been riding out | fixed |
 | [leader-resigns-during-catch-up](leader-resigns-during-catch-up.md) | With one node dead and another catching up over a slow link, the leader resigns again and again | fixed |
@@ -938,6 +942,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [large-import-makes-equal-ids](large-import-makes-equal-ids.md) | Importing some thousand zones without ids gave two of them one id, and blamed the file | fixed |
 | [late-failure-of-a-save-unseen](late-failure-of-a-save-unseen.md) | A save under Areas that failed after its form was closed said nothing | fixed |
 | [list-saves-unknown-kind-of-identity](list-saves-unknown-kind-of-identity.md) | A watch list saves `Callsign:SVAB2`, which no feed reports | fixed |
+| [mask-form-forgets-its-sensors](mask-form-forgets-its-sensors.md) | Unticking and ticking a radar mask made it cover every sensor | fixed |
 | [notes-are-hard-to-find-and-keep](notes-are-hard-to-find-and-keep.md) | A ship's notes lie out of sight, and one that fails late loses its text | fixed |
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
 | [null-rules-stop-areas](null-rules-stop-areas.md) | Editing a zone whose `rules` were null stopped the console's whole Areas panel | fixed |
@@ -1007,8 +1012,10 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
 | [feed-dies-on-disk-without-inodes](feed-dies-on-disk-without-inodes.md) | A feed exits at every report once its disk has no inodes left | fixed |
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
+| [feed-never-settles-a-late-batch](feed-never-settles-a-late-batch.md) | A feed could wait for ever for late positions that had been stored | fixed |
 | [feed-start-waits-for-frozen-node](feed-start-waits-for-frozen-node.md) | A feed that starts while one node is frozen does nothing for 15 s, and its spool goes late | fixed |
 | [feed-takes-cut-off-nodes-clock](feed-takes-cut-off-nodes-clock.md) | A feed takes the fast clock of a cut-off node, and its timely reports are refused | fixed |
+| [feed-writes-after-close](feed-writes-after-close.md) | A feed that closed gave up its spool while its threads still wrote there | fixed |
 | [first-ais-backlog-on-narrow-link](first-ais-backlog-on-narrow-link.md) | An untimed AIS backlog that took over a second to arrive at a new feed was dated up to minutes late | fixed |
 | [first-ais-backlog-that-drains-slowly](first-ais-backlog-that-drains-slowly.md) | An untimed AIS backlog at the start of a link was dated whole minutes late, if it drained slowly | fixed |
 | [first-datagrams-beside-changing-ports](first-datagrams-beside-changing-ports.md) | The first three datagrams of a UDP sender's backlog were dated as new, if another sender on its host kept changing its port | fixed |
@@ -1069,6 +1076,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
+| [sender-never-offers-backlog](sender-never-offers-backlog.md) | While any row was refused, the Java sender never offered what had waited through an outage | fixed |
 | [sensor-called-silent-early](sensor-called-silent-early.md) | A sensor that fell silent just before its node died was called silent up to 5 s early | fixed |
 | [sensor-option-ignored-for-lines](sensor-option-ignored-for-lines.md) | `feed --sensor` was ignored for observation lines | fixed |
 | [sentences-on-one-line](sentences-on-one-line.md) | AIS sentences with no line ends between them are dropped in silence | fixed |
@@ -1079,7 +1087,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
-| [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | unavoidable |
+| [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | **open** |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
 | [table-erases-destination](table-erases-destination.md) | A table's row with an IMO number or a draught erased the ship's destination and ETA | fixed |
 | [table-imo-ignored](table-imo-ignored.md) | A table's `IMO` column is ignored, so a watch list misses the ship | fixed |
@@ -1102,7 +1110,7 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [checker-passed-late-and-skipped-reports](checker-passed-late-and-skipped-reports.md) | The checker passed a report that was published half an hour late, and a stream that skipped one and was later excused | fixed |
 | [checker-reads-a-stream-with-no-committed-epoch](checker-reads-a-stream-with-no-committed-epoch.md) | `faults shard-lost-unseen` can report that two streams differ when one has only held an update back | **open** |
 | [ci-cannot-see-a-dearer-tracker](ci-cannot-see-a-dearer-tracker.md) | CI did not notice that the tracker had become too dear for the brief's load | fixed |
-| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests on real processes excused lateness and refusals, so CI would miss a slower gateway or disk path | fixed |
+| [ci-cannot-see-lateness](ci-cannot-see-lateness.md) | The tests of faults on real processes excuse lateness and refusals, so CI can miss a slower takeover | **open** |
 | [containment-test-at-turn-of-minute](containment-test-at-turn-of-minute.md) | A test of playback fails if the minute turns as it begins | fixed |
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
@@ -1121,6 +1129,8 @@ except for the limits, whose line `Manual` names the page that describes them.
 | [saved-never-published-in-overload](saved-never-published-in-overload.md) | A checker that was held up for 100 s reported saved observations as lost | fixed |
 | [score-prints-nan](score-prints-nan.md) | `score` printed NaN, and no reason, for a truth file whose times were in seconds | fixed |
 | [sender-test-hangs-the-build](sender-test-hangs-the-build.md) | A test of the Java client could hang the whole build | fixed |
+| [sender-test-hangs](sender-test-hangs.md) | A test of the Java sender could hang for ever | fixed |
+| [sign-out-test-leaks-its-request](sign-out-test-leaks-its-request.md) | A browser test of a sign-out that cannot reach the cluster failed now and then | fixed |
 | [slow-uploads-test-fails-cold](slow-uploads-test-fails-cold.md) | A test of slow uploads failed now and then on a busy machine | fixed |
 | [tests-narrowed-by-fixes](tests-narrowed-by-fixes.md) | Some tests of logs and the archive became less strict as their bugs were fixed | fixed |
 | [tests-pass-either-way](tests-pass-either-way.md) | Five tests of open bugs passed either way, and two tests could skip themselves | fixed |

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: rules
-- Manual: zones.md
 - Found by: a review of the promises
 - Test: `RuleAlertsTest.aRuleThatFindsNoRoomJudgesLater`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: a review of the journal
 - Test: `MusterTest.itIsHiddenWhileANeighbourIsStillDown`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: the `hot-spot-jumps` scenario on a cluster
 - Test: `ShortfallsTest.aHotSpotThatJumpsPutsNoShipOnTheScreenTwiceForLong`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: scoring recordings of a real radar
 - Test: `SmallCraftTest.twoBoatsThatMostlyGiveOneEchoAreBothOnTheScreen`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: the `tessaly-storm` and `real-coast` scenarios
 - Test: `ShortfallsTest.namelessDronesAreOnTheScreen`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: the `one-radar`, `harbor` and `crowd-appears` scenarios
 - Test: `ShortfallsTest.aHarborUnderOneRadarIsComplete`
 

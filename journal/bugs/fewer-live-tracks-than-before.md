@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: an independent simulator
 - Test: `ShortfallsTest.asManyObjectsAreLiveInAStormAsBeforeTracksCouldBeUnconfirmed`
 

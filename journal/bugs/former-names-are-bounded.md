@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: reads
-- Manual: feeds.md
 - Found by: a review of the fix for former names
 - Test: `NameWriterTest.norItself`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: an independent test of the picture
 - Test: `NamedShipsLiveOnceTest.aBoatAbeamOfAYachtWithNoEchoIsLiveThoughItsRadarSeesNothingElse`
 

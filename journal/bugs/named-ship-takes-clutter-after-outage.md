@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: a replay of the simulated coast, stopped twice for 36 s
 - Test: `BacklogTest.noNamedShipDartsOffAfterAnOutage`
 

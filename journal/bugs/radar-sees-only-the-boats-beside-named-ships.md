@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: sensors.md
 - Found by: variants of a test
 - Test: `MisalignedRadarTest.norInTheRareCrowdsThatFitAShift`
 

@@ -2,7 +2,6 @@
 
 - State: open
 - Kind: picture
-- Manual: picture.md
 - Found by: variants of a test
 - Test: `ShadowTest.andSheIsLiveIfTheBoatFirstShowsAsSheGoes`
 

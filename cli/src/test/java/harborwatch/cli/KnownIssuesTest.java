@@ -41,10 +41,7 @@ final class KnownIssuesTest {
             .put("tests", "Tests and tools")
             .buildOrThrow();
 
-    /**
-     * A limit, or a figure of the tracker's quality, names the {@code page} of the manual that describes it in place of the known
-     * issues. For any other bug that is empty. Whatever breaks a promise or gives a wrong answer stays a known issue.
-     */
+    /** One that is shown to have no fix names the {@code page} of the manual that describes it. For any other that is empty. */
     private record Bug(String name, String title, String state, String kind, String page, String test) {}
 
     private final List<Bug> bugs = new ArrayList<>();
@@ -91,48 +88,28 @@ final class KnownIssuesTest {
     }
 
     @Test
-    void everyLimitIsLinkedFromItsPageOfTheManual() throws IOException {
-        for (Bug limit : limits().toList()) {
-            assertThat(ROOT.resolve("docs").resolve(limit.page))
-                    .content()
-                    .contains("](../journal/bugs/%s.md)".formatted(limit.name));
-        }
+    void theManualHasTheBugsThatHaveNoFixAndCallsNoOpenOneALimit() {
+        assertThat(inState("open").map(Bug::page)).allMatch(String::isEmpty);
+        inState("unavoidable")
+                .forEach(limit -> assertThat(ROOT.resolve("docs").resolve(limit.page))
+                        .as(limit.name)
+                        .content()
+                        .contains("](../journal/bugs/%s.md)".formatted(limit.name)));
     }
 
     @Test
-    void theKnownIssuesAreUpToDate() throws IOException {
-        var pages = new StringBuilder();
-        for (String page : limits().map(Bug::page).distinct().sorted().toList()) {
-            String title = Files.readAllLines(ROOT.resolve("docs").resolve(page))
-                    .getFirst()
-                    .replace("# ", "");
-            pages.append("| [%s](%s) | %d |\n"
-                    .formatted(
-                            title,
-                            page,
-                            limits().filter(bug -> bug.page.equals(page)).count()));
-        }
-        Function<Bug, String> line = bug -> "- %s ([more](../journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
+    void theReadmeEndsWithTheOpenBugs() throws IOException {
+        String readme = Files.readString(ROOT.resolve("README.md"));
+        Function<Bug, String> line = bug -> "- %s ([more](journal/bugs/%s.md)).\n".formatted(bug.title, bug.name);
 
-        check("docs/known-issues.md", """
-                # Known issues
+        check(
+                "README.md",
+                readme.substring(0, readme.indexOf("## Known issues\n")) + """
+                ## Known issues
 
-                These bugs are open, the worst kinds first. Each link gives what is known of the cause, and names the test that shows it, if there is one.
-                The product's limits, and the tracker's shortfalls that break no promise, are [on their topics' pages](#limits-on-other-pages).
-                %s
-                ## What cannot be fixed
-
-                %s
-                ## Limits on other pages
-
-                These pages describe further cases, each with a link to its cause and its test.
-
-                | page | cases |
-                | --- | --- |
-                %s""".formatted(
-                        byKind(issues("open").toList(), "", line),
-                        issues("unavoidable").map(line).collect(joining()),
-                        pages));
+                These bugs are open, the worst kinds first. Each link gives what is known of the cause, and names the test that shows it.
+                """
+                        + byKind(inState("open").toList(), "###", "", line));
     }
 
     @Test
@@ -143,10 +120,10 @@ final class KnownIssuesTest {
         check("journal/bugs/README.md", """
                 # Bugs
 
-                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../docs/known-issues.md),
-                except for the limits, whose line `Manual` names the page that describes them.
+                There is a file for each bug: who found it, how it showed, its cause, its fix and its test. The open ones are also the [known issues](../../README.md#known-issues).
+                One that is shown to have no fix has a line `Manual`, which names the page that describes it.
                 %s""".formatted(
-                        byKind(bugs, "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
+                        byKind(bugs, "##", "| bug | what went wrong | state |\n| --- | --- | --- |\n", row)));
     }
 
     private boolean isShown(Bug bug) {
@@ -170,22 +147,14 @@ final class KnownIssuesTest {
         return bugs.stream().filter(bug -> bug.state.equals(state));
     }
 
-    private Stream<Bug> issues(String state) {
-        return inState(state).filter(bug -> bug.page.isEmpty());
-    }
-
-    private Stream<Bug> limits() {
-        return bugs.stream().filter(bug -> !bug.page.isEmpty() && !bug.state.equals("fixed"));
-    }
-
-    private static String byKind(List<Bug> listed, String tableHead, Function<Bug, String> line) {
+    private static String byKind(List<Bug> listed, String level, String tableHead, Function<Bug, String> line) {
         var text = new StringBuilder();
         KINDS.forEach((kind, heading) -> {
             String lines = listed.stream()
                     .filter(bug -> bug.kind.equals(kind))
                     .map(line)
                     .collect(joining());
-            text.append(lines.isEmpty() ? "" : "\n## " + heading + "\n\n" + tableHead + lines);
+            text.append(lines.isEmpty() ? "" : "\n" + level + " " + heading + "\n\n" + tableHead + lines);
         });
         return text.toString();
     }
