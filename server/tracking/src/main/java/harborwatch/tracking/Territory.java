@@ -48,12 +48,17 @@ public interface Territory {
     boolean isReachable(int neighbour);
 
     /**
-     * Whether plots at a place may not bring a new track to the screen. It is asked only as one would appear.
+     * Whether plots at a place may not bring a new track to the screen. It is asked only for tracks that are not yet shown.
      *
      * @param sensor null if it is not known, and then any sensor's mask counts
      * @param altM NaN if it is not known
      */
     default boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
+        return false;
+    }
+
+    /** False if no mask lies so near to a place, whatever its sensors, heights and hours. */
+    default boolean hasMaskWithin(int latE7, int lonE7, double distanceM) {
         return false;
     }
 

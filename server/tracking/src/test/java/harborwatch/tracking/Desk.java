@@ -74,8 +74,11 @@ final class Desk {
 
     long revision;
     final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
-    /** By sensor, which is null if it is not known, and place. */
-    BiPredicate<@Nullable String, Position> isMasked = (_, _) -> false;
+    /** By sensor, which is null if it is not known, and place. Null where there is no mask. */
+    @Nullable
+    BiPredicate<@Nullable String, Position> isMasked;
+
+    float maskFloorM = Float.NEGATIVE_INFINITY;
 
     Consumer<Step> onlooker = _ -> {};
 
@@ -399,7 +402,14 @@ final class Desk {
 
                     @Override
                     public boolean isMasked(@Nullable String sensor, int latE7, int lonE7, float altM, long timeMs) {
-                        return isMasked.test(sensor, new Position().set(latE7, lonE7));
+                        return isMasked != null
+                                && !(altM < maskFloorM)
+                                && isMasked.test(sensor, new Position().set(latE7, lonE7));
+                    }
+
+                    @Override
+                    public boolean hasMaskWithin(int latE7, int lonE7, double distanceM) {
+                        return isMasked != null;
                     }
 
                     @Override

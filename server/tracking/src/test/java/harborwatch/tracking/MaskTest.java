@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
+import harborwatch.model.Kind;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
@@ -90,6 +91,34 @@ final class MaskTest {
 
         assertThat(everShown).hasSize(1);
         assertThat(desk.liveRows()).isEmpty();
+    }
+
+    @Test
+    void aVesselWithNoStatedHeightIsBelowAMaskThatBeginsAboveTheSea() {
+        mask();
+        desk.maskFloorM = 30;
+        desk.play(0, 20, second -> {
+            plot("shore", 0, 0);
+            var plots = desk.report("shore", 4 * second, 400);
+            plots.kind[plots.size() - 1] = Kind.VESSEL.code();
+        });
+
+        assertThat(desk.liveRows()).singleElement().matches(row -> desk.missM(row, 76, 400) < 30);
+    }
+
+    @Test
+    void aBacklogGivesAMaskedTrackNoHistory() {
+        mask();
+        desk.play(0, 20, this::scanShore);
+        desk.play(20, 40, _ -> {});
+        for (int second = 20; second < 40; second += SCAN_S) {
+            plot("shore", 0, -500);
+            desk.backdate(1_000L * (40 - second));
+        }
+        desk.play(40, 60, second -> plot("shore", 0, -500));
+
+        assertThat(everShown).isEmpty();
+        assertThat(desk.revisedTrails).isEmpty();
     }
 
     private void mask() {

@@ -181,6 +181,10 @@ public final class Rulebook {
                         && zone.shape().depthM(position) >= 0);
     }
 
+    public boolean hasMaskWithin(int latE7, int lonE7, double distanceM) {
+        return masks != null && masks.hasAnyNear(Globe.atE7(latE7, lonE7), distanceM);
+    }
+
     public boolean hasPairsJudgedNear(S2Point position, double distanceM) {
         return zonesOfPairs.hasAnyNear(position, distanceM);
     }

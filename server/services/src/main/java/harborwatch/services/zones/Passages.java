@@ -49,10 +49,20 @@ public record Passages(Shape shape, double overMps, double underMps) {
         Bbox box = shape.box(1);
         return past.tracks().stream()
                 .flatMap(trail -> past.wayOf(trail).legs().stream()
-                        .flatMap(leg -> on(leg, trail, box).stream())
+                        .flatMap(leg ->
+                                on(trail.last().kind(0) == Kind.VESSEL ? afloat(leg) : leg, trail, box).stream())
                         .reduce(Passage::and)
                         .stream())
                 .toList();
+    }
+
+    /** A vessel is at height 0, as it is for rules, whatever its sensors state. */
+    private static Way.Leg afloat(Way.Leg leg) {
+        return new Way.Leg(afloat(leg.start()), afloat(leg.end()), leg.during());
+    }
+
+    private static Point afloat(Point at) {
+        return new Point(at.time(), at.latE6(), at.lonE6(), at.eastDmps(), at.northDmps(), 0, at.identity());
     }
 
     private Optional<Passage> on(Way.Leg leg, Chunk trail, Bbox box) {

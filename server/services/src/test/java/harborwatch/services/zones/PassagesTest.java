@@ -9,6 +9,8 @@ import harborwatch.history.Point;
 import harborwatch.history.Way;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
+import harborwatch.model.Kind;
+import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.services.Json;
 import java.util.List;
@@ -95,6 +97,15 @@ class PassagesTest {
         assertThat(findOn(0, "\"min_alt_m\":350", 999, climb, ALWAYS)).isEmpty();
     }
 
+    @Test
+    void aVesselPassesUnderAZoneThatBeginsAboveTheSea() {
+        List<List<Point>> way = List.of(List.of(at(0, -0.001, 10), at(200, 0.001, 10)));
+        assertThat(findOn(Kind.VESSEL, 0, "\"min_alt_m\":30", 999, way, ALWAYS)).isEmpty();
+        assertThat(findOn(Kind.VESSEL, 0, "\"max_alt_m\":30", 999, way, ALWAYS)).hasSize(1);
+        assertThat(findOn(Kind.UNKNOWN, 0, "\"min_alt_m\":30", 999, way, ALWAYS))
+                .hasSize(1);
+    }
+
     private static Point at(int second, double lon, int eastDmps) {
         return new Point(1_000L * second, 0, (int) Math.round(lon * 1e6), eastDmps, 0, Point.NO_ALTITUDE, null);
     }
@@ -105,10 +116,15 @@ class PassagesTest {
 
     private static List<Passages.Passage> findOn(
             int lon, String properties, double underMps, List<List<Point>> way, Period span) {
+        return findOn(Kind.UNKNOWN, lon, properties, underMps, way, span);
+    }
+
+    private static List<Passages.Passage> findOn(
+            Kind kind, int lon, String properties, double underMps, List<List<Point>> way, Period span) {
         String line = """
             {"type":"Feature","geometry":{"type":"LineString","coordinates":[[%1$s,-0.1],[%1$s,0.1]]},"properties":{%2$s}}""".formatted(lon, properties);
         var last = new TrackRows(1);
-        last.add(7);
+        last.setHead(last.add(7), 1, Status.LIVE, kind, 0);
         List<Way.Leg> legs = way.stream()
                 .flatMap(run -> IntStream.range(1, run.size()).mapToObj(at -> {
                     var whole = new Period(run.get(at - 1).time(), run.get(at).time() - 1);

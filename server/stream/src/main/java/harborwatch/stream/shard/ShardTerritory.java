@@ -106,6 +106,11 @@ public final class ShardTerritory implements Territory {
     }
 
     @Override
+    public boolean hasMaskWithin(int latE7, int lonE7, double distanceM) {
+        return rules.get().book().hasMaskWithin(latE7, lonE7, distanceM);
+    }
+
+    @Override
     public long revision() {
         return revision;
     }

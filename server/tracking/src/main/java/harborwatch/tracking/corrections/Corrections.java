@@ -75,8 +75,9 @@ public final class Corrections {
         if (hasRunOut(track)) {
             var _ = sharesAlarm(track, removal.survivorId == 0 ? null : findSurvivor(track, removal));
             lift(track);
-            // A false track from before its mask was drawn needs ending only once.
-            track.wasEverLive &= !edges.wouldBeMasked(track);
+            if (removal.survivorId == 0) {
+                edges.masks.hideAgainIfCovered(track);
+            }
             changes.touch(track);
         } else if (removal.survivorId != 0 && isLost(track)) {
             seekHeir(track, removal);

@@ -62,12 +62,6 @@ public final class Score {
         track.lastGain = better;
     }
 
-    /** It must prove itself as a new track does. */
-    public static void startOver(Track track) {
-        track.score = Math.min(track.score, 0);
-        track.doubts.vouchedUntilAwakeMs = 0;
-    }
-
     /** Takes back what a track has earned. */
     public static void discredit(Track track) {
         track.score = (float) Math.min(track.score, TO_END_UNPROVEN - 1);

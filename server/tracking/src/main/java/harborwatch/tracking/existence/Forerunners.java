@@ -65,6 +65,7 @@ final class Forerunners {
         long nowMs = tracks.clock.nowMs();
         if (!track.wasEverLive
                 || track.isWithheld()
+                || track.isMasked()
                 || track.isInDistress()
                 || nowMs - track.timeMs > LONGEST_UNSEEN_MS) {
             return;

@@ -179,6 +179,7 @@ public final class LateReports {
             survivor.backlog.lateEvidence = track.backlog.lateEvidence;
             note(survivor, 0, GAIN_AT_ONCE);
         } else if (!track.isSuppressed()
+                && !track.isMasked()
                 && (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven))) {
             publish(track);
         }

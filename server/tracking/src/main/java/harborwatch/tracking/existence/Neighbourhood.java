@@ -66,8 +66,8 @@ final class Neighbourhood {
             if (distanceM < RADIUS_M && !other.isGhost()) {
                 include(other);
             }
-            // Of a doubtful pair, only one need be demoted.
-            if (other.isUnconfirmed) {
+            // Of a doubtful pair, only one need be demoted. It must not be the one that is shown.
+            if (other.isUnconfirmed || (other.isMasked() && !track.isMasked())) {
                 continue;
             }
             if (distanceM < gapM) {

@@ -228,7 +228,11 @@ final class Parts {
 
     private Match test(Track track, Track peer) {
         Track whole = peer == track || track.isInDistress() || track.label != null ? null : wholeOf(peer);
-        if (whole == null || whole == track || !yields(track, whole) || Encounters.wereApart(whole, track)) {
+        if (whole == null
+                || whole == track
+                || !yields(track, whole)
+                || (whole.isMasked() && !track.isMasked())
+                || Encounters.wereApart(whole, track)) {
             return Match.NONE;
         }
         return track.hasIdentity() ? matchAlias(track, peer, whole, 1) : echoes.test(track, peer, whole);

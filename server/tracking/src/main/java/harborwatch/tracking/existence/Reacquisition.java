@@ -1,6 +1,5 @@
 package harborwatch.tracking.existence;
 
-import harborwatch.model.Status;
 import harborwatch.tracking.edges.Edges;
 import harborwatch.tracking.evidence.Blindness;
 import harborwatch.tracking.geometry.Tiling;
@@ -74,6 +73,7 @@ public final class Reacquisition {
     private final Tracks tracks;
     private final Changes changes;
     private final Edges edges;
+    private final MissingBoats missingBoats;
     private final AwakeClock clock;
     private final Voyage voyage = new Voyage();
     private final LongArrayList tiles = new LongArrayList();
@@ -182,7 +182,8 @@ public final class Reacquisition {
         }
     }
 
-    public Reacquisition(Tracks tracks, Changes changes, Edges edges) {
+    public Reacquisition(Tracks tracks, Changes changes, Edges edges, MissingBoats missingBoats) {
+        this.missingBoats = missingBoats;
         this.tracks = tracks;
         this.changes = changes;
         this.edges = edges;
@@ -206,7 +207,7 @@ public final class Reacquisition {
             return false;
         }
         if (isOver) {
-            changes.finish(track, Status.ENDED, 0);
+            missingBoats.end(track);
         } else {
             tracks.timers.wake(track);
             if (track.isUnconfirmed && clock.nowMs() - clock.outage().untilMs() > SHOWN_MS) {
@@ -245,7 +246,8 @@ public final class Reacquisition {
     }
 
     private boolean isWanted(Track track) {
-        return Blindness.isSought(track) || (Dormancy.holds(track) && !track.hasIdentity() && isUnheard(track));
+        return (Blindness.isSought(track) && !MissingBoats.keepsACourse(track))
+                || (Dormancy.holds(track) && !track.hasIdentity() && isUnheard(track));
     }
 
     private boolean isUnheard(Track track) {
@@ -351,7 +353,7 @@ public final class Reacquisition {
         if (isSure && isWanted(lost)) {
             resume(lost, heir);
         } else if (heir.isOnScreen()) {
-            suggest(heir, Blindness.isSought(lost) ? lost : null);
+            suggest(heir, Blindness.isSought(lost) && !lost.isMasked() ? lost : null);
         }
     }
 

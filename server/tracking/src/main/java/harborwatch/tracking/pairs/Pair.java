@@ -12,6 +12,7 @@ import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Leap;
+import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Track;
 
 /** Two tracks, brought to one time. Reused, to save garbage. */
@@ -109,7 +110,22 @@ public final class Pair {
                 || wereTwoBeforeAnOutage(track, other)
                 || Encounters.wereApart(track, other)
                 || cross(track, other)
+                || isAcrossAMask(track, other)
                 || flyApart(track, other);
+    }
+
+    /** A shown track must not go on as a masked one, unless that moves as she did, or is new and moves as she can. */
+    private static boolean isAcrossAMask(Track track, Track other) {
+        Track masked = track.isMasked() ? track : other;
+        Track shown = masked == track ? other : track;
+        if (!masked.isMasked() || !shown.wasEverShown) {
+            return false;
+        }
+        MadeGood hers = MadeGood.of(shown);
+        MadeGood its = MadeGood.of(masked);
+        return masked.birthMs < shown.timeMs - TOGETHER_MS
+                ? hers.differsByMps(its) > CROSSING_MPS
+                : !hers.mayBecome(its);
     }
 
     private static boolean wereTwoBeforeAnOutage(Track track, Track other) {

@@ -118,7 +118,7 @@ public final class OwnFleet implements Fleet {
                 (float) track.speedMps(),
                 track.timeMs,
                 track.transponder.heardMs,
-                track.isOnScreen(),
+                track.isOnScreen() && !track.isMasked(),
                 track.isOnlyCalled,
                 track.removal == null ? 0 : track.removal.survivorId);
     }

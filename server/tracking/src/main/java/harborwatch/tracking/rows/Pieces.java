@@ -32,7 +32,8 @@ final class Pieces {
                 .with(11, tracks.detections)
                 .with(29, new HullState())
                 .with(30, new Sight.TrackerState())
-                .with(70, new HeightState());
+                .with(70, new HeightState())
+                .with(71, new MaskState());
     }
 
     /** What seldom changes, and is written only then. Tag 82 has been used. */

@@ -35,9 +35,6 @@ public final class Doubts {
 
     public boolean mayLieInConvoy = true;
 
-    /** Only a radar mask has kept it off the screen. */
-    public boolean isMasked;
-
     /** The low bits of the time from which its scans are known: most often its birth. */
     public int watchedSinceMs;
 

@@ -20,6 +20,9 @@ public record MadeGood(double eastMps, double northMps, double variance) {
     /** A new track may have begun among its neighbours' plots. Each further fit heeds less the waypoints that lay off the last. */
     private static final int FITS = 3;
 
+    private static final double STOPPING_SLACK_MPS = 2;
+    private static final double SUDDEN_MPS = 10;
+
     public static MadeGood of(Track track) {
         Doubts kept = track.doubts;
         MadeGood line = alongTrail(track, SHORTEST_MS, FITS);
@@ -50,6 +53,11 @@ public record MadeGood(double eastMps, double northMps, double variance) {
 
     public double differsByMps(MadeGood other) {
         return Math.sqrt(square(eastMps - other.eastMps) + square(northMps - other.northMps));
+    }
+
+    /** True if a boat can change to another velocity within a few scans. She can stop dead, but not go about at speed. */
+    public boolean mayBecome(MadeGood later) {
+        return differsByMps(later) < Math.max(speedMps() + STOPPING_SLACK_MPS, SUDDEN_MPS);
     }
 
     /** Weighted least squares, through the waypoints and the present place. */
