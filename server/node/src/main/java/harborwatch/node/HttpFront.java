@@ -309,6 +309,10 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(
                 ClientPortTls.REVIEW_EVERY_MS,
                 _ -> vertx.executeBlocking(tls::review).onSuccess(renewed -> renewed.ifPresent(started::useKeys)));
+    }
+
+    /** Those that need no client, such as sending to webhooks. */
+    void startJobs() {
         vertx.setPeriodic(SensorAlarm.WATCH_MS, _ -> sensors.watch(lowerNodesUp()));
         var _ = ticker.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MS, TimeUnit.MILLISECONDS);
         vertx.setPeriodic(ListedCalls.TRY_EVERY_MS, _ -> listedCalls.moveSome());

@@ -239,10 +239,13 @@ public final class Node implements Closeable {
         }
         mayServe.join();
         failIfDisplaced();
+        // The others count this node as up, and may already have left a job to it.
+        http.startJobs();
+        Consumer<BooleanSupplier> ofOpenPort = warmUp.rehearseShutPort(http::rehearse) ? _ -> {} : http::rehearse;
         http.open();
         log.info("serving node={} url={} version={}", config.id(), config.self().url(), Release.VERSION);
         var probe = new CommitProbe(this::commitOnEachShardHere, Timers::monotonicMs);
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(http::rehearse, rehearsal, probe));
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(ofOpenPort, rehearsal, probe));
         removed.join();
         failIfDisplaced();
         log.warn("removed node={}", config.id());

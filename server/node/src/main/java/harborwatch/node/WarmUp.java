@@ -36,6 +36,21 @@ final class WarmUp {
     }
 
     /**
+     * For before the port opens. Senders come back to a node as soon as it answers, and a cold one would keep them waiting until they give
+     * up. So it stays shut while the others carry a load without it.
+     *
+     * @return whether the rehearsal has been run
+     */
+    boolean rehearseShutPort(Consumer<BooleanSupplier> ofPort) {
+        busy = highestLoad() > LOAD_FOR_A_COLD_WORKER;
+        if (busy) {
+            long endMs = monotonicMs.getAsLong() + LONGEST_FOR_PORT_MS;
+            ofPort.accept(() -> monotonicMs.getAsLong() > endMs || hasWorker.getAsBoolean() || highestLoad() == 0);
+        }
+        return busy;
+    }
+
+    /**
      * In a busy cluster the whole rehearsal is run, while the others carry the load. Beside a light load its start is enough, and
      * ends if a worker comes. In an idle one it runs beside a
      * probe, which goes on until it is passed. At a time limit the node is ready if the probe is passed, and rehearses on; if not,

@@ -114,6 +114,28 @@ final class WarmUpTest {
         assertThat(rehearsedMs).isEqualTo(expectedMs);
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(textBlock = """
+            the others carry a load,   50000, 999999, 999999, 20000
+            it gets a worker,          50000,   3000, 999999,  3000
+            the others stop saving,    50000, 999999,   2000,  2000
+            a light load,                100, 999999, 999999,     0
+            an idle cluster,               0, 999999, 999999,     0
+            """)
+    void aColdPortStaysShutOnlyWhileOthersCarryALoadWithoutIt(
+            String situation, int load, long worksFromMs, long loadUntilMs, long expectedMs) {
+        var warmUp = new WarmUp(
+                () -> healthAt(nowMs < loadUntilMs ? load : 0),
+                () -> nowMs >= worksFromMs,
+                () -> nowMs,
+                Compilation.ON_SPARE_CORES);
+
+        assertThat(warmUp.rehearseShutPort(this::rehearse)).isEqualTo(expectedMs > 0);
+
+        assertThat(nowMs).as(situation).isEqualTo(expectedMs);
+        assertThat(warmUp.isColdAmidLoad()).isEqualTo(expectedMs > 0);
+    }
+
     private void rehearse(BooleanSupplier cutShort) {
         while (rehearsedMs < WHOLE_REHEARSAL_MS && !cutShort.getAsBoolean()) {
             nowMs += 1000;
