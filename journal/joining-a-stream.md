@@ -17,7 +17,7 @@ A record that was cut just before the outage was either committed and perhaps sh
 | **Ask the worker, and if it is dead go by the time of the cut** | Chosen. |
 
 Our wrong guess was that the log must tell. The worker knows, and a new stream already asks every node for its newest commit. The answer now also names the last epoch whose worker ran in that process.
-That epoch's later records are surely new, and are given.
+That epoch's later records are surely new, and are given. This holds only because [no follower commits before its leader](publishing-after-the-leader.md).
 
 If the worker is dead, passing over its records is right in both cases. Its senders' requests died with it. One that sends again is told that its report is a repeat of a saved one. That is just what it would hear
 if the worker had committed the record, and died a microsecond before answering. No client can tell those two apart, and in the second the record is from before the stream. Giving the record, on the other hand, can be seen to be wrong.

@@ -14,7 +14,6 @@
 - A leader begins its term by repeating the voters, joint or not. Dropping the outgoing ones there was [Ratis's bug](own-raft.md), and is a planted one now.
 - Joint voters that are committed only go forward, so the next leader needs no orders to finish. A leader that is only an outgoing voter hands over first.
 - The gate needs sound witnesses of both majorities. An uncommitted joint entry may yet be dropped, and a committed one replaced.
-- A follower does not commit by storing while the voters are joint, since it and the leader may be a majority of only one set.
 - A change waits for all its newcomers. A dead one no longer lets a live one in meanwhile, but the controller calls that move off, and plans another.
 
 Every format already held voters as a list of numbers, and no node has the id 0. So joint voters are the two lists with a 0 between, and nothing else changed on disks or links.

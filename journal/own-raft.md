@@ -32,7 +32,7 @@ That says what to write and send, and when to call again. Where it departs from 
 | A leader never removes itself, and never sends a voter its own removal. Learners get only committed entries. | The thesis lets a server stand and lead outside its own membership, for the case that it holds the longest log. These rules remove that case. |
 | The pre-vote also settles who stands, by log and rank. | It replaces the separate takeover of 0.5.0. Nobody waits for a random time after a kill. |
 | A follower's match may fall. | Its disk may have been replaced. |
-| With a quick disk and up to three voters, the leader writes first, and a follower commits by storing. | As in 0.5.0: one append and one answer for each follower, and no third message. After 25 ms it sends without waiting. |
+| Only the leader decides a commit. | Up to 0.14.0 a follower could commit by storing, which saved a message but [broke promise 2](publishing-after-the-leader.md). |
 | Heartbeats fall on multiples of 150 ms, and an append stands in for one. | All of a node's logs can share a frame. |
 
 ## The fence

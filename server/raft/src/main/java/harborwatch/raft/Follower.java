@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>It confirms and commits only what it has matched with this term's leader and has on disk.
+ *   <li>It commits only what the leader says that it has committed, so the leader knows all that any client has seen.
  *   <li>It truncates only from an entry that conflicts with the leader's. The disk keeps a copy of what another era cuts off.
  *   <li>While it hears its leader it backs no pre-vote, so one bad link causes no election.
  * </ul>
@@ -40,7 +41,6 @@ final class Follower implements Role {
     private long matched = -1;
     private long tookEntriesMs;
     private long leaderCommit = -1;
-    private long commitIfStored = -1;
     private long confirmed = -1;
     private long answerAtMs = Raft.NEVER;
 
@@ -119,7 +119,6 @@ final class Follower implements Role {
     private void onAppend(Message.Append append) {
         LogEnd previous = append.previous();
         leaderCommit = Math.max(leaderCommit, append.commit());
-        commitIfStored = Math.max(commitIfStored, append.commitIfStored());
         if (!log.knowsTermAt(previous.index()) || !log.at(previous.index()).equals(previous)) {
             // Where the checkpoint hides its term, the entry is of the last committed one's term at most.
             if (previous.index() <= Math.min(log.commitIndex(), finalUpTo())
@@ -248,10 +247,6 @@ final class Follower implements Role {
     public long poll() {
         long stored = Math.min(matched, log.durableIndex());
         log.commit(Math.min(leaderCommit, stored));
-        long onMajority = Math.min(commitIfStored, stored);
-        if (onMajority > log.commitIndex() && log.at(onMajority).term() == raft.term()) {
-            log.commit(onMajority);
-        }
         if (stored > confirmed || raft.nowMs >= answerAtMs) {
             confirmed = stored;
             answerAtMs = Raft.NEVER;

@@ -134,42 +134,14 @@ final class Leader implements Role {
         if (resigned && isDoneHandingOver()) {
             return Raft.NEVER;
         }
-        // A follower that is sent only what lacks one copy of a majority commits by storing it, and needs no second
-        // message. That is worth the wait for a quick disk here and, among five voters, for a partner's.
-        Replication partner = log.majority() == 3 ? quickestFollower() : null;
-        long dueMs = partner == null ? Raft.NEVER : partner.poll(log.end().index(), -1);
-        boolean oneIsEnough =
-                (log.majority() == 2 || partner != null) && !log.voters().isJoint() && log.areMembersCommitted();
-        long lacksOne = Math.min(log.durableIndex(), partner == null ? Long.MAX_VALUE : partner.stored());
-        long quickUntilMs =
-                Math.min(raft.writer.quickUntilMs(raft.nowMs), partner == null ? Raft.NEVER : partner.quickUntilMs());
-        boolean holdsBack = oneIsEnough
-                && !resigned
-                && raft.nowMs < quickUntilMs
-                && lacksOne < log.end().index();
-        long sendable = holdsBack ? lacksOne : log.end().index();
-        dueMs = Math.min(dueMs, resigned ? handOverByMs : holdsBack ? quickUntilMs : Raft.NEVER);
+        long dueMs = resigned ? handOverByMs : Raft.NEVER;
         for (Replication follower : followers) {
-            if (!follower.isVoter()) {
-                // A learner cannot stand, so its log must never be the one that an election would need.
-                dueMs = Math.min(dueMs, follower.poll(log.commitIndex(), -1));
-            } else if (!follower.equals(partner)) {
-                dueMs = Math.min(dueMs, follower.poll(sendable, oneIsEnough ? lacksOne : -1));
-            }
+            // A learner cannot stand, so its log must never be the one that an election would need.
+            dueMs = Math.min(dueMs, follower.poll(follower.isVoter() ? log.end().index() : log.commitIndex()));
         }
         return !resigned && awaitedWrite > log.durableIndex()
                 ? Math.min(dueMs, awaitedSinceMs + Writer.STALL_MS)
                 : dueMs;
-    }
-
-    private @Nullable Replication quickestFollower() {
-        Replication best = null;
-        for (Replication follower : followers) {
-            if (follower.isVoter() && follower.isQuick() && (best == null || follower.usualMs() < best.usualMs())) {
-                best = follower;
-            }
-        }
-        return best;
     }
 
     private boolean isAllDurable() {

@@ -10,13 +10,8 @@ public sealed interface Message {
     /** The sender's term, unless stated otherwise. */
     long term();
 
-    /**
-     * Entries for a follower whose log holds {@code previous}. With none, it only asks whether that is so.
-     *
-     * @param commitIfStored up to here, the follower's copy completes a majority; -1 if it does not
-     */
-    record Append(long term, LogEnd previous, List<Entry> entries, long commit, long commitIfStored)
-            implements Message {}
+    /** Entries for a follower whose log holds {@code previous}. With none, it only asks whether that is so. */
+    record Append(long term, LogEnd previous, List<Entry> entries, long commit) implements Message {}
 
     /** A sign of life, or only news of a commit, which needs no answer. */
     record Heartbeat(long term, long commit, boolean wantsAnswer) implements Message {}

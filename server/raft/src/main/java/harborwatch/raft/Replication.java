@@ -22,11 +22,6 @@ final class Replication {
     private static final long LEAST_IDLE_MS = 110;
 
     private static final long ASK_IF_UNANSWERED_MS = 300;
-    /** As a follower in the leader's site confirms an entry. */
-    private static final long QUICK_AS_A_RULE_MS = 8;
-
-    private static final long QUICK_NOW_MS = 16;
-
     private static final long PROMPT_MS = 500;
     private static final long STALLED_AFTER_SILENCES = 5;
     private static final long CAUGHT_UP_ENTRIES = 8;
@@ -58,7 +53,6 @@ final class Replication {
     private long heartbeatAtMs;
     private long heardMs;
     private long advancedMs;
-    private double usualMs = QUICK_AS_A_RULE_MS;
     private long toldCommit = -1;
     private long stored = -1;
     private Message.@Nullable Ack lastAck;
@@ -92,7 +86,6 @@ final class Replication {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().lastIndex <= stored) {
             Sent sent = unconfirmed.removeFirst();
             unconfirmedBytes -= sent.bytes;
-            usualMs += ((double) Math.min(raft.nowMs - sent.atMs, QUICK_NOW_MS) - usualMs) / 8;
             raft.effects.onAppended(node, raft.nowMs - sent.atMs);
         }
         if (ack.matched() >= nextIndex - 1) {
@@ -170,7 +163,7 @@ final class Replication {
     }
 
     /** Sends what is due, with entries up to {@code sendable}, and returns when more will be. */
-    long poll(long sendable, long commitIfStored) {
+    long poll(long sendable) {
         if (matched() >= sendable || !isInReach() || room() == Room.FULL || stored < matched()) {
             excuse();
         }
@@ -178,7 +171,7 @@ final class Replication {
             probe();
         }
         if (!probing) {
-            stream(sendable, commitIfStored);
+            stream(sendable);
         }
         // This finds out, too, whether the last append was lost or the follower has started again.
         if ((probing || stored < nextIndex - 1) && raft.nowMs >= askAtMs) {
@@ -193,7 +186,7 @@ final class Replication {
         return heartbeatAtMs;
     }
 
-    private void stream(long sendable, long commitIfStored) {
+    private void stream(long sendable) {
         while (nextIndex <= sendable
                 && unconfirmedBytes < MOST_BYTES_UNCONFIRMED
                 && window.freeBytes() > 0
@@ -208,8 +201,8 @@ final class Replication {
             } else if (entries.isEmpty()) {
                 entries = log.slice(nextIndex, sendable, bytesForAnAppend());
             }
-            raft.send(node, new Message.Append(raft.term(), previous, entries, log.commitIndex(), commitIfStored));
-            toldCommit = Math.max(toldCommit, Math.max(log.commitIndex(), commitIfStored));
+            raft.send(node, new Message.Append(raft.term(), previous, entries, log.commitIndex()));
+            toldCommit = Math.max(toldCommit, log.commitIndex());
             onSent(entries);
         }
     }
@@ -242,7 +235,7 @@ final class Replication {
             read(nextIndex - 1, nextIndex - 1);
             return;
         } else {
-            raft.send(node, new Message.Append(raft.term(), previous, List.of(), log.commitIndex(), -1));
+            raft.send(node, new Message.Append(raft.term(), previous, List.of(), log.commitIndex()));
         }
         askAtMs = raft.nowMs + LEAST_IDLE_MS;
     }
@@ -270,29 +263,6 @@ final class Replication {
 
     long stalledForMs() {
         return raft.nowMs - advancedMs;
-    }
-
-    /** From sending an entry until it is confirmed. A long time counts for little, so that a pause is soon forgotten. */
-    double usualMs() {
-        return usualMs;
-    }
-
-    /** Whether it is quick as a rule, and has been so with all that it was sent. */
-    boolean isQuick() {
-        return !probing
-                && usualMs < QUICK_AS_A_RULE_MS
-                && (unconfirmed.isEmpty() || raft.nowMs < unconfirmed.getFirst().atMs + QUICK_NOW_MS);
-    }
-
-    /** After a {@link #poll}: until when it may be expected to confirm the whole log. */
-    long quickUntilMs() {
-        if (probing || nextIndex <= log.end().index()) {
-            return raft.nowMs;
-        }
-        if (unconfirmed.isEmpty()) {
-            return stored == log.end().index() ? Raft.NEVER : raft.nowMs;
-        }
-        return unconfirmed.getFirst().atMs + QUICK_NOW_MS;
     }
 
     boolean isStreaming() {

@@ -13,9 +13,6 @@ final class Writer {
     /** A write that takes this long has stalled. */
     static final long STALL_MS = 600;
 
-    private static final long QUICK_AS_A_RULE_MS = 8;
-    private static final long QUICK_NOW_MS = 25;
-
     private final List<Integer> onlySelf;
     private final RaftLog log;
     private final Effects effects;
@@ -102,10 +99,5 @@ final class Writer {
 
     boolean isSlow(long nowMs) {
         return underWay != null && Math.max((double) (nowMs - begunMs), usualMs) >= STALL_MS / 3.0;
-    }
-
-    /** Until when the write under way, or the next one, counts as soon over. */
-    long quickUntilMs(long nowMs) {
-        return usualMs >= QUICK_AS_A_RULE_MS ? nowMs : (underWay == null ? nowMs : begunMs) + QUICK_NOW_MS;
     }
 }

@@ -19,7 +19,7 @@ final class PauseTest implements Effects {
         var raft = new Raft(0, node, List.of(1, 2, 3), saved, mark, 1, this);
         raft.flush();
         List<Entry> entries = List.of(new Entry.Members(1, 0, List.of(1, 2, 3)));
-        raft.onMessage(2, new Message.Append(1, LogEnd.EMPTY, entries, -1, -1));
+        raft.onMessage(2, new Message.Append(1, LogEnd.EMPTY, entries, -1));
         raft.flush();
 
         while (nowMs < 2000) {

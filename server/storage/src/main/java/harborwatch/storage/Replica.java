@@ -163,6 +163,12 @@ public final class Replica<M extends LogMachine> implements LogReader {
         return run != null && run.isFed();
     }
 
+    /** False while other replicas may have been told of a commit that the machine here has yet to take. */
+    public boolean hasAppliedAllCommits() {
+        RunningLog run = keeper.current();
+        return run != null && run.hasAppliedAllCommits();
+    }
+
     void requestStop() {
         folder.store().stopWaitingForRoom();
         keeper.requestStop();

@@ -42,7 +42,7 @@ final class StandInLeader implements AutoCloseable {
             }
         };
         callers.add(caller);
-        var append = new Message.Append(term, previous.end(), List.copyOf(entries), commit, -1);
+        var append = new Message.Append(term, previous.end(), List.copyOf(entries), commit);
         links.send(1, Driver.APPENDS, MessageCodec.encode(LogFixture.GROUP, append));
         boolean answer =
                 confirmed.completeOnTimeout(false, 500, TimeUnit.MILLISECONDS).join();

@@ -56,9 +56,52 @@ class NewStreamTest {
         assertThat(old.ids).allMatch(id -> shown.contains(id) || fresh.ids.contains(id));
     }
 
+    /** The follower's copy completes a majority, and its last confirmations are lost. */
+    @ParameterizedTest
+    @CsvSource({"1,4", "2,4", "3,4", "4,10", "5,10", "6,10"})
+    void itRepeatsNothingThatAFollowerShowedJustBeforeItWasCutOff(long seed, int nodes) {
+        var cluster = new SimulatedCluster(seed, nodes, 6, 300);
+        cluster.hosts.forEach(Host::start);
+        cluster.scheduler.runFor(3_000);
+        int worker =
+                Objects.requireNonNull(cluster.host(1).process()).leader(SHARD).node();
+        List<Integer> replicas = cluster.replicasOf(SHARD);
+        List<Host> followers = replicas.stream()
+                .filter(node -> node != worker)
+                .map(cluster::host)
+                .toList();
+        followers.subList(0, followers.size() / 2).forEach(Host::kill);
+        Host last = followers.getLast();
+        cluster.wires.lay(last.node, worker, 30);
+        var old = new Listed(last);
+        cluster.scheduler.runFor(4_000);
+
+        cluster.hosts.stream()
+                .filter(host -> !host.equals(last))
+                .forEach(host -> cluster.wires.cut(last.node, host.node));
+        cluster.scheduler.runFor(300);
+        cluster.hosts.stream()
+                .filter(host -> !host.equals(last))
+                .forEach(host -> cluster.wires.cut(host.node, last.node));
+        cluster.scheduler.runFor(100);
+        Set<ObservationId> shown = Set.copyOf(old.ids);
+        old.isClosed = true;
+        var fresh = new Listed(cluster.hosts.stream()
+                .filter(host -> !replicas.contains(host.node))
+                .findFirst()
+                .orElseThrow());
+        cluster.scheduler.runFor(4_000);
+        cluster.wires.heal();
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(shown).isNotEmpty();
+        assertThat(fresh.ids).isNotEmpty().doesNotContainAnyElementsOf(shown);
+    }
+
     /** The shard's reports that a stream from now has listed. */
     private static final class Listed implements Subscriber {
         final Set<ObservationId> ids = new HashSet<>();
+        boolean isClosed;
 
         Listed(Host host) {
             host.run(process -> process.picture.subscribe(new UpdateQuery(true, true, new TreeSet<>(), null), this));
@@ -84,7 +127,7 @@ class NewStreamTest {
 
         @Override
         public boolean isClosed() {
-            return false;
+            return isClosed;
         }
 
         @Override

@@ -71,7 +71,7 @@ public final class HostedShards implements Backups.Workers, LocalShards {
     @Override
     public long ledEpoch(int shard) {
         Hosted hosted = shards.get(shard);
-        return hosted == null ? 0 : hosted.shard.lastEpochLed();
+        return hosted == null || !hosted.replica.hasAppliedAllCommits() ? 0 : hosted.shard.lastEpochLed();
     }
 
     @Override

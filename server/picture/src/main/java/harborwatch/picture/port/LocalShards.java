@@ -18,7 +18,7 @@ public interface LocalShards {
     /** {@link LogReader#read}, off the caller's thread. Fails with what that throws. */
     CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes);
 
-    /** The last epoch whose worker ran in this process, which therefore knows all that it committed; or 0. */
+    /** The last epoch whose worker ran in this process, if the replica has applied all that it committed; or else 0. */
     default long ledEpoch(int shard) {
         return 0;
     }

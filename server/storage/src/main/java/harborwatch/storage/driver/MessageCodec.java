@@ -14,6 +14,9 @@ import java.util.List;
 
 /** Raft's messages as bytes. The links' greeting has the version. Entries' payloads are never copied. */
 public final class MessageCodec {
+    /** A follower of 0.14.0 would commit up to this entry before its leader does. */
+    private static final long NO_EARLY_COMMIT = -1;
+
     /** A message, and the log that it is for. */
     public record Addressed(int group, Message message) {}
 
@@ -46,7 +49,7 @@ public final class MessageCodec {
                 out.kind(Kind.APPEND)
                         .end(m.previous())
                         .number(m.commit())
-                        .number(m.commitIfStored())
+                        .number(NO_EARLY_COMMIT)
                         .entries(m.entries());
             case Message.Heartbeat m ->
                 out.kind(Kind.HEARTBEAT).number(m.commit()).flag(m.wantsAnswer());
@@ -206,7 +209,7 @@ public final class MessageCodec {
         Message append(long leadersTerm) {
             LogEnd previous = end();
             long commit = number();
-            long commitIfStored = number();
+            var _ = number();
             var entries = new Entry[bytes.getCount()];
             for (int i = 0; i < entries.length; i++) {
                 long term = number();
@@ -219,7 +222,7 @@ public final class MessageCodec {
                                 bytes.take(bytes.getInt()).slice())
                         : new Entry.Members(term, index, nodes());
             }
-            return new Message.Append(leadersTerm, previous, List.of(entries), commit, commitIfStored);
+            return new Message.Append(leadersTerm, previous, List.of(entries), commit);
         }
     }
 }

@@ -201,6 +201,10 @@ public final class RunningLog implements Closeable {
         return !stopped && ask(Raft::isFed);
     }
 
+    public boolean hasAppliedAllCommits() {
+        return !stopped && ask(Raft::commitIndex) <= parts.delivery.appliedIndex();
+    }
+
     boolean leads(long term) {
         return !stopped && ask(core -> core.leads(term));
     }

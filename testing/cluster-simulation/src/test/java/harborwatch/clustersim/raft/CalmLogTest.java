@@ -210,7 +210,7 @@ class CalmLogTest {
     }
 
     @Test
-    void anEntryCostsOneAppendAndOneAnswerForEachOfTwoFollowers() {
+    void anEntryCostsAnAppendAnAnswerAndTheNewsOfItsCommitForEachFollower() {
         RaftSimulation log = RaftSimulation.calm(1, 3);
         propose(log.server(1));
         log.scheduler.runFor(50);
@@ -222,35 +222,36 @@ class CalmLogTest {
             assertThat(log.server(2).status()).extracting(Status::commitIndex).isEqualTo(entry + 2L);
         }
 
-        assertThat(log.network.sent - sentBefore).isEqualTo(400);
+        assertThat(log.network.sent - sentBefore).isEqualTo(600);
     }
 
     @Test
-    void ofFiveReplicasThoseInOtherSitesCommitAsTheyStoreAndNeedNoSecondMessage() {
+    void ofFiveReplicasThoseInOtherSitesCommitHalfARoundTripAfterTheLeader() {
         RaftSimulation log = inThreeSites();
         long sentBefore = log.network.sent;
 
         for (int entry = 0; entry < 100; entry++) {
             long index = commitIndexOf(log.server(1)) + 1;
             propose(log.server(1));
-            log.scheduler.runFor(35);
-            assertThat(log.servers.subList(2, 5)).allMatch(far -> commitIndexOf(far) == index);
-            log.scheduler.runFor(30);
+            assertThat(log.runUntil(() -> commitIndexOf(log.server(1)) == index, 41))
+                    .isTrue();
+            assertThat(log.servers.subList(2, 5)).allMatch(far -> commitIndexOf(far) < index);
+            log.scheduler.runFor(20);
+            assertThat(log.servers.subList(1, 5)).allMatch(other -> commitIndexOf(other) == index);
         }
 
-        // Four appends and their answers, and the news of the commit for the leader's neighbour.
-        assertThat(log.network.sent - sentBefore).isEqualTo(900);
+        assertThat(log.network.sent - sentBefore).isEqualTo(1200);
     }
 
     @Test
-    void aLeadersNeighbourThatFreezesHoldsUpOneEntryForAMoment() {
+    void aLeadersNeighbourThatFreezesHoldsUpNothing() {
         RaftSimulation log = inThreeSites();
         log.server(2).pause();
 
-        for (int withinMs : new int[] {57, 41, 41}) {
+        for (int entry = 0; entry < 3; entry++) {
             long index = commitIndexOf(log.server(1)) + 1;
             propose(log.server(1));
-            assertThat(log.runUntil(() -> commitIndexOf(log.server(1)) == index, withinMs))
+            assertThat(log.runUntil(() -> commitIndexOf(log.server(1)) == index, 41))
                     .isTrue();
         }
     }

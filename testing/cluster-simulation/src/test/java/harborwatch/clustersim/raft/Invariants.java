@@ -141,6 +141,13 @@ public final class Invariants {
             return;
         }
         require(first <= committed.size(), Rule.COMMITTED_NEVER_CHANGES, "node %d skipped to entry %d", node, first);
+        require(
+                Objects.equals(leaders.get(term), node),
+                Rule.LEADER_COMMITS_FIRST,
+                "node %d committed %d in term %d",
+                node,
+                last,
+                term);
         while (committed.size() <= last) {
             Entry entry = disk.get(committed.size());
             committed.add(entry);

@@ -27,7 +27,6 @@ enum PlantedBug {
             "firstIndex, log.voters().incoming().contains(raft.self) ? Voters.of(log.voters().incoming()) : log.voters())",
             Rule.LEADER_COMPLETENESS,
             1),
-    COMMITS_BY_STORING_WHILE_JOINT("Leader", " && !log.voters().isJoint()", "", Rule.LEADER_COMPLETENESS, 1),
     LEAVES_THE_VOTERS_JOINT(
             "MemberChange", "now.isJoint() ? Voters.of(now.incoming())", "now.isJoint() ? now", Rule.RECOVERS, 1),
     /** As Ratis does. */
@@ -62,13 +61,12 @@ enum PlantedBug {
             Rule.LEADER_COMPLETENESS,
             6),
     VOTES_TWICE("Raft", "(votedFor == 0 || votedFor == candidate)", "true", Rule.ONE_LEADER_A_TERM, 23),
-    COMMITS_BY_STORING_WHAT_THE_LEADER_HAS_NOT(
-            "Leader", "oneIsEnough ? lacksOne", "oneIsEnough ? log.end().index()", Rule.LEADER_COMPLETENESS, 3),
-    COUNTS_ITS_PARTNER_TWICE(
-            "Leader",
-            "partner.poll(log.end().index(), -1)",
-            "partner.poll(log.end().index(), log.end().index())",
-            Rule.LEADER_COMPLETENESS,
+    /** As 0.14.0 does where a follower's copy completes a majority. */
+    A_FOLLOWER_COMMITS_AS_IT_STORES(
+            "Follower",
+            "log.commit(Math.min(leaderCommit, stored))",
+            "log.commit(stored)",
+            Rule.LEADER_COMMITS_FIRST,
             1),
     COUNTS_A_TRUNCATED_WRITE("Follower", "raft.writer.onTruncated(entry.index());", "", Rule.LOG_MATCHING, 125),
     TRUSTS_ANY_DISK("VoteGate", "mark == null ? null : mark.progress()", "Progress.NONE", Rule.LEADER_COMPLETENESS, 2),

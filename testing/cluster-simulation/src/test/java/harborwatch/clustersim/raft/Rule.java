@@ -8,6 +8,8 @@ public enum Rule {
     /** No replica that lacks a committed entry leads a later term, or could be elected to. */
     LEADER_COMPLETENESS,
     COMMITTED_NEVER_CHANGES,
+    /** No replica commits an entry before its leader has. A new stream asks the leader what clients may have seen. */
+    LEADER_COMMITS_FIRST,
     /** A term or an entry is on disk before any message relies on it. */
     DURABLE_FIRST,
     /** A connected majority with sound disks commits. */
