@@ -82,8 +82,8 @@ final class FeedCommand implements Callable<Integer> {
         if (!live && sources.size() > 1) {
             throw new UserError("a file is replayed alone; run a feed for each");
         }
-        if (name != null && !name.matches("[\\w.-]{1,48}")) {
-            throw new UserError("--name must be 1 to 48 letters, digits, dots or dashes");
+        if (name != null && !name.matches("[\\w.-]+")) {
+            throw new UserError("--name must be letters, digits, dots or dashes");
         }
         if (!live && areLate) {
             throw new UserError(
@@ -107,11 +107,16 @@ final class FeedCommand implements Callable<Integer> {
                 .toList();
         String source = String.join(" ", sources);
         return FeedRun.run(client, spoolFor(source), source, inputs, feed -> {
-            feed.reportHealthAs(name != null ? name : usualName(source));
+            feed.reportHealthAs(name != null ? shortened(name) : usualName(source));
             if (areLate) {
                 feed.sendAsLate();
             }
         });
+    }
+
+    /** The service's file puts the machine's name into it, which can be longer than the cluster takes. */
+    static String shortened(String name) {
+        return name.length() <= 48 ? name : "%.43s-%04x".formatted(name, name.hashCode() & 0xffff);
     }
 
     private static String usualName(String source) {

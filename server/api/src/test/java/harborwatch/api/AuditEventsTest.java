@@ -3,16 +3,20 @@ package harborwatch.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.alerts.AlertEndpoints;
 import harborwatch.api.audit.AuditLog;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Replies;
 import harborwatch.api.http.Routes;
 import harborwatch.api.http.Turns;
+import harborwatch.model.Names;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
+import harborwatch.services.alerts.OldAlerts;
 import harborwatch.services.audit.AuditStore;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
+import harborwatch.services.fakes.FakeShards;
 import harborwatch.services.fakes.FakeSpool;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +79,25 @@ final class AuditEventsTest {
                     .doesNotContain("hush");
             assertThat(saved()).contains("POST /v1/").doesNotContain("hush");
         }
+    }
+
+    @Test
+    void theAlertsOfAPastPeriodAreOneExportAndTheOpenOnesAreNone() throws IOException {
+        var requests = new ConcurrentHashMap<String, String>();
+        var old = new OldAlerts(controller, Optional.empty(), FakeDisks.ofOneNode(controller));
+        try (var server = new TestServer(
+                TestServer.ROOMY,
+                routes -> routes.onAuditEvent(
+                        event -> CompletableFuture.allOf().thenRun(() -> requests.put(event.id(), event.request())),
+                        InstantSource.system()),
+                new AlertEndpoints(
+                        new FakeShards(), old, _ -> new CompletableFuture<>(), Names.NONE, InstantSource.system()))) {
+            assertThat(List.of("", "?from=1&to=2&parts=2&part=1", "?from=1&to=2&parts=2&part=2"))
+                    .map(query -> server.send(server.request("/v1/alerts" + query, TestServer.ADMIN))
+                            .statusCode())
+                    .containsOnly(200);
+        }
+        assertThat(requests.values()).containsExactly("GET /v1/alerts?from=1&to=2&parts=2&part=1");
     }
 
     @Test

@@ -13,6 +13,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class ObservationDecoderTest {
     @Test
+    void anExportedLatePositionBecomesNoShipUnlessItIsInDistress() {
+        String late = line(NOON).replace("}", ",\"received\":" + NOON + ",\"identity\":\"mmsi:992401234\"}");
+        Heard heard = Heard.in(late + late + line(NOON + 1) + late.replace("992401234", "970000001"));
+
+        assertThat(heard.times()).containsExactly(NOON + 1, NOON);
+        assertThat(heard.assumptions).isEmpty();
+        assertThat(heard.damage()).isEmpty();
+    }
+
+    @Test
     void timesThatLookLikeSecondsAreKeptWithOneNote() {
         Heard seconds = Heard.in(line(NOON / 1000) + line(NOON / 1000 + 1));
 

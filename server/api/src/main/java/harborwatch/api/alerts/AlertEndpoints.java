@@ -81,7 +81,8 @@ public final class AlertEndpoints implements Endpoints {
 
     @Override
     public void addTo(Routes routes) {
-        routes.get("/v1/alerts", Access.READ, this::list);
+        routes.getOrExport(
+                "/v1/alerts", Access.READ, request -> request.queryParams().contains("from"), this::list);
         routes.subscription("/v1/alerts/stream", Access.READ, this::stream);
         routes.post("/v1/alerts", Access.ACKNOWLEDGE, this::actOnMany);
         routes.post("/v1/alerts/:id", Access.ACKNOWLEDGE, this::act);

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -59,7 +60,7 @@ public record NoteEndpoints(
                         ? CompletableFuture.completedFuture(current)
                         : trailIn(request)
                                 .thenCompose(trail -> notesOn(trail, current))
-                                .thenApply(notes -> Lists.transform(notes, note -> note.on(note.track(), null))),
+                                .thenApply(notes -> Lists.transform(notes, NoteEndpoints::shown)),
                 notes -> Replies.json(request, Map.of("notes", notes)));
     }
 
@@ -72,12 +73,30 @@ public record NoteEndpoints(
                     .collect(Collectors.toMap(id -> id, id -> trails.apply(TrackRows.parseId(id))));
             return CompletableFuture.allOf(others.values().toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> found.stream()
-                            .filter(note -> Optional.ofNullable(others.get(note.track()))
-                                    .flatMap(CompletableFuture::join)
-                                    .filter(other -> isLiveNamesake(other, trail))
-                                    .isEmpty())
+                            .filter(note -> !others.containsKey(note.track())
+                                    || passesOn(note, others.get(note.track()).join(), trail))
                             .toList());
         });
+    }
+
+    private static Note shown(Note note) {
+        return new Note(
+                note.note(),
+                note.track(),
+                note.identity(),
+                note.by(),
+                note.time(),
+                note.until(),
+                note.text(),
+                null,
+                null);
+    }
+
+    /** Whether a note goes from its own track to another with its identity. A supervisor's word must be known to have stood. */
+    private static boolean passesOn(Note note, Optional<Trail> own, Trail other) {
+        return own.filter(trail -> isLiveNamesake(trail, other)).isEmpty()
+                && (note.identityCorrected() == null
+                        || own.map(Note::identityOf).equals(Optional.ofNullable(note.identity())));
     }
 
     /** Far shards do not flag namesakes. A restore leaves old trails live, but those end before the new ones begin. */
@@ -156,15 +175,37 @@ public record NoteEndpoints(
         String by = Routes.caller(request).name();
         Replies.when(
                 request,
-                trailIn(request).thenCompose(trail -> save(request, trail, by, text, forS)),
-                note -> Replies.json(request, note));
+                trailIn(request)
+                        .thenCompose(trail -> registry.sync().thenCompose(_ -> save(request, trail, by, text, forS))),
+                note -> Replies.json(request, shown(note)));
     }
 
     private CompletableFuture<Note> save(RoutingContext request, Trail trail, String by, String text, int forS) {
         long nowMs = clock.millis();
         String track = TrackRows.idText(trail.track().id());
-        String id = Note.idOf(track, by, text);
-        var note = new Note(id, track, Note.identityOf(trail), by, nowMs, nowMs + 1000L * forS, text, null);
+        String first = Note.idOf(track, by, text);
+        Map<String, Note> alike = all().filter(old -> old.wasWritten(track, by, text) && old.until() > nowMs)
+                .collect(Collectors.toMap(Note::note, old -> old));
+        Optional<Note> repeated = alike.values().stream()
+                .filter(old -> Math.abs(nowMs - old.time()) < Note.REPEAT_MS)
+                .findAny();
+        String id = repeated.map(Note::note)
+                .orElseGet(() -> IntStream.iterate(1, number -> number + 1)
+                        .mapToObj(number -> number == 1 ? first : first + "-" + number)
+                        .filter(each -> !alike.containsKey(each))
+                        .findFirst()
+                        .orElseThrow());
+        boolean isCorrected = (trail.track().last().flags(0) & TrackRows.FLAG_IDENTITY_CORRECTED) != 0;
+        var note = new Note(
+                id,
+                track,
+                Note.identityOf(trail),
+                by,
+                repeated.map(Note::time).orElse(nowMs),
+                nowMs + 1000L * forS,
+                text,
+                null,
+                isCorrected ? true : null);
         return change(request, Map.of(id, Json.MAPPER.writeValueAsString(note)), roomFor(note))
                 .thenApply(_ -> note);
     }

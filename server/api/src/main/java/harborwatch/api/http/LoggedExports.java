@@ -12,6 +12,7 @@ import java.util.List;
 final class LoggedExports {
     private static final String BACKUP = "/v1/backup";
     private static final String PLAYBACK = "/v1/history";
+    private static final String ALERTS = "/v1/alerts";
     private static final String PASSAGES = "/v1/passages";
 
     private record Export(String token, String path, List<String> parameters, HashCode body) {}
@@ -35,7 +36,7 @@ final class LoggedExports {
         Long start = starts.getIfPresent(exportOf(request));
         return start != null
                 && switch (request.currentRoute().getPath()) {
-                    case BACKUP + "/:item" -> true;
+                    case BACKUP + "/:item", ALERTS -> true;
                     case PLAYBACK, PASSAGES -> startOf(request) > start;
                     case "/v1/observations" ->
                         !request.request().getParam("after", "").isEmpty();
@@ -50,7 +51,7 @@ final class LoggedExports {
         if (route.startsWith(BACKUP)) {
             return new Export(token, BACKUP, List.of(), body);
         }
-        String page = isPagedByTime(request) ? "from" : "after";
+        String page = isPagedByTime(request) ? "from" : route.equals(ALERTS) ? "part" : "after";
         return new Export(
                 token,
                 route,

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,20 @@ public final class Routes {
     /** A GET of what the controller's registry holds. The handler sees every change that any node has confirmed. */
     public void getRegistered(String path, Access access, Handler<RoutingContext> handler) {
         get(path, access, request -> Replies.when(request, registry.sync(), _ -> handler.handle(request)));
+    }
+
+    /** A GET that reads the past if its query says so, and is then an export in the audit log. */
+    public void getOrExport(
+            String path, Access access, Predicate<RoutingContext> isExport, Handler<RoutingContext> handler) {
+        add(HttpMethod.GET, path, access)
+                .handler(request -> {
+                    if (isExport.test(request)) {
+                        audit.recordRead(request);
+                    } else {
+                        request.next();
+                    }
+                })
+                .handler(checkingQuery(access, handler));
     }
 
     /** A GET with a finite reply, which can also be asked for its headers alone. */

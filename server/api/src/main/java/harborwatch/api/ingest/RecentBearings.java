@@ -1,5 +1,7 @@
 package harborwatch.api.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import harborwatch.api.http.Access;
@@ -13,6 +15,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import harborwatch.model.UntrackedReport;
+import harborwatch.services.Json;
 import harborwatch.stream.cluster.Peers;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
@@ -20,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,10 +33,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code /v1/bearings}: those that were saved in the last two minutes, for screens. The node that took one tells the others, at
- * once and at its best effort. All of them are among the stored observations. Thread-safe.
+ * once and at its best effort. A node that is read asks the others for what it has missed. All of them are among the stored observations. Thread-safe.
  */
 public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings {
     private static final String CHANNEL = "bearings";
+    private static final String ASK = "recent-bearings";
+    private static final long ASK_EVERY_MS = 1_000;
+    private static final long PATIENCE_MS = 500;
+
+    /** While a node is read, one other at a time will do. After a longer rest, as after a start, it asks them all. */
+    private static final long ASK_ALL_AFTER_MS = 10_000;
+
     private static final long KEPT_MS = 120_000;
     private static final int MOST_OF_A_SENSOR = 16;
     private static final int MOST_SENSORS = 500;
@@ -78,6 +89,10 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
             .build()
             .asMap();
 
+    private CompletableFuture<Void> asking = CompletableFuture.allOf();
+    private long askedMs;
+    private int turn;
+
     public RecentBearings(Peers peers, Supplier<List<Integer>> nodeIds, InstantSource clock) {
         this.peers = peers;
         this.nodeIds = nodeIds;
@@ -87,12 +102,42 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     @Override
     public void addTo(Routes routes) {
         peers.listen(CHANNEL, (_, message) -> keep(ObservationCodec.read(new ByteReader(message))));
+        peers.respond(
+                ASK,
+                (_, _) ->
+                        CompletableFuture.supplyAsync(() -> ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(recent()))));
         routes.get(
                 "/v1/bearings",
                 Access.READ,
-                request -> Replies.json(
+                request -> Replies.when(
                         request,
-                        hasMore() ? Map.of("bearings", recent(), "more", true) : Map.of("bearings", recent())));
+                        catchUp(),
+                        _ -> Replies.json(
+                                request,
+                                hasMore()
+                                        ? Map.of("bearings", recent(), "more", true)
+                                        : Map.of("bearings", recent()))));
+    }
+
+    /** Readers who overlap share one round. A node that does not answer is passed over. */
+    private synchronized CompletableFuture<Void> catchUp() {
+        long restedMs = Math.abs(clock.millis() - askedMs);
+        List<Integer> others =
+                nodeIds.get().stream().filter(node -> node != peers.self()).toList();
+        if (asking.isDone() && restedMs >= ASK_EVERY_MS && !others.isEmpty()) {
+            askedMs = clock.millis();
+            turn = (turn + 1) % others.size();
+            asking = CompletableFuture.allOf((restedMs >= ASK_ALL_AFTER_MS ? others : others.subList(turn, turn + 1))
+                    .stream().map(this::ask).toArray(CompletableFuture[]::new));
+        }
+        return asking;
+    }
+
+    private CompletableFuture<Void> ask(int node) {
+        return peers.request(node, ASK, ByteBuffer.allocate(0), PATIENCE_MS)
+                .thenAcceptAsync(reply -> keep(Stream.of(
+                        Json.MAPPER.readValue(UTF_8.decode(reply.duplicate()).toString(), Bearing[].class))))
+                .exceptionally(_ -> null);
     }
 
     @Override
@@ -105,9 +150,11 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
     }
 
     private void keep(Observations rows) {
-        IntStream.range(0, rows.size())
-                .mapToObj(row -> Bearing.of(rows, row))
-                .collect(Collectors.groupingBy(Bearing::sensor))
+        keep(IntStream.range(0, rows.size()).mapToObj(row -> Bearing.of(rows, row)));
+    }
+
+    private void keep(Stream<Bearing> some) {
+        some.collect(Collectors.groupingBy(Bearing::sensor))
                 .forEach((sensor, more) -> bySensor.compute(
                         sensor,
                         (_, known) ->

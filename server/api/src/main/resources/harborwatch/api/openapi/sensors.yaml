@@ -2,7 +2,7 @@ paths:
   /v1/bearings:
     get:
       operationId: listBearings
-      summary: Each sensor's last 16 bearings of the last two minutes, or since the node started
+      summary: Each sensor's last 16 bearings of the last two minutes, as far as any running node has them
       responses:
         '200':
           description: The newest first.

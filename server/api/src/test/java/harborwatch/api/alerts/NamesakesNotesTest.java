@@ -2,6 +2,7 @@ package harborwatch.api.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.TestServer;
 import harborwatch.history.Chunk;
 import harborwatch.history.Point;
 import harborwatch.history.Trail;
@@ -11,10 +12,14 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.notes.Note;
+import java.io.IOException;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,10 +33,51 @@ final class NamesakesNotesTest {
         Trail own = trail(7, status, 0, lastMs);
         var notes = new NoteEndpoints(
                 new FakeNode(), _ -> CompletableFuture.completedFuture(Optional.of(own)), InstantSource.system());
-        List<Note> all = List.of(new Note("id", "7", SHIP, "Ada", 10, Long.MAX_VALUE, "boarded and cleared", null));
+        List<Note> all =
+                List.of(new Note("id", "7", SHIP, "Ada", 10, Long.MAX_VALUE, "boarded and cleared", null, null));
 
         assertThat(notes.notesOn(own, all).join()).hasSize(1);
         assertThat(notes.notesOn(trail(8, Status.LIVE, 100, 200), all).join()).hasSize(shown);
+    }
+
+    /** The boat is unknown once her history has expired. */
+    @ParameterizedTest
+    @CsvSource({"taken back,0", "unknown,0", "ended as the ship,1"})
+    void oneWrittenUnderASupervisorsIdentityFollowsItOnlyIfThatHasStood(String fate, int shown) {
+        Trail boat = trail(7, Status.ENDED, 0, 50);
+        if (fate.equals("taken back")) {
+            boat.track().last().setIdentity(0, Identity.NONE, null);
+        }
+        var notes = new NoteEndpoints(
+                new FakeNode(),
+                _ -> CompletableFuture.completedFuture(Optional.of(boat).filter(_ -> !fate.equals("unknown"))),
+                InstantSource.system());
+        List<Note> all = List.of(new Note("id", "7", SHIP, "Ada", 10, Long.MAX_VALUE, "no lights", null, true));
+
+        assertThat(notes.notesOn(boat, all).join()).hasSize(1);
+        assertThat(notes.notesOn(trail(8, Status.LIVE, 100, 200), all).join()).hasSize(shown);
+    }
+
+    @Test
+    void theSameWordsAreASecondNoteOnceTheyCanBeNoRepeat() throws IOException {
+        var nowMs = new AtomicLong(1_000_000);
+        var node = new FakeNode();
+        Trail boat = trail(7, Status.LIVE, 0, 50);
+        boat.track().last().setHead(0, 1, Status.LIVE, Kind.VESSEL, TrackRows.FLAG_IDENTITY_CORRECTED);
+        var notes = new NoteEndpoints(
+                node,
+                _ -> CompletableFuture.completedFuture(Optional.of(boat)),
+                () -> Instant.ofEpochMilli(nowMs.get()));
+        try (var server = new TestServer(node, "127.0.0.1", TestServer.ROOMY, notes)) {
+            for (long timeMs : List.of(1_000_000L, 1_015_000L, 1_070_000L, 1_085_000L)) {
+                nowMs.set(timeMs);
+                server.send(server.post("/v1/tracks/7/notes", TestServer.ADMIN, "{\"text\":\"Called, no answer\"}"));
+            }
+        }
+        assertThat(NoteEndpoints.allIn(node))
+                .allMatch(note -> note.identityCorrected() != null)
+                .map(Note::time)
+                .containsExactlyInAnyOrder(1_000_000L, 1_070_000L);
     }
 
     private static Trail trail(long id, Status status, long firstMs, long lastMs) {

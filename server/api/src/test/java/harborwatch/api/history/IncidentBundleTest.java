@@ -111,7 +111,7 @@ class IncidentBundleTest implements IncidentBundle.Source {
     @Test
     void aNoteThatHasMovedToAnotherTrackIsListedOnce() {
         log("POST /v1/tracks/7/notes", "{'text':'moved'}", 200);
-        var moved = new Note(Note.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9");
+        var moved = new Note(Note.idOf("7", "Ada", "moved"), "8", null, "Ada", FROM, NOW, "moved", "9", null);
 
         assertThat(new Actions(List.of(), LongSet.of(7, 8), Set.of()).among(auditEvents, List.of(moved)))
                 .hasSize(1);
@@ -239,7 +239,15 @@ class IncidentBundleTest implements IncidentBundle.Source {
                 List.of(),
                 Stream.concat(
                                 Stream.of(new Note(
-                                        Note.idOf("7", "Ada", "kept"), "7", null, "Ada", FROM - 1, NOW, "kept", null)),
+                                        Note.idOf("7", "Ada", "kept"),
+                                        "7",
+                                        null,
+                                        "Ada",
+                                        FROM - 1,
+                                        NOW,
+                                        "kept",
+                                        null,
+                                        null)),
                                 NoteEndpoints.allIn(registry))
                         .toList(),
                 zone -> Optional.of("Cable " + zone));

@@ -13,6 +13,7 @@ import harborwatch.services.sensors.SensorAlarm;
 import harborwatch.services.sensors.SensorLedger;
 import harborwatch.services.sensors.SensorMemory;
 import harborwatch.stream.cluster.Peers;
+import harborwatch.testing.KnownBug;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,6 +52,21 @@ public class SensorWatchTest implements Peers {
                 return CompletableFuture.completedFuture(List.of());
             },
             metrics);
+
+    @Test
+    @KnownBug("two-feeds-given-one-name")
+    void theDeathOfOneOfTwoFeedsUnderOneNameIsNoticed() {
+        var sources = List.of(new FeedHealth.Source("tcp://a:1", 0, 0, 0, List.of(), null, null));
+        for (int round = 0; round < 40; round++, nowMs.addAndGet(SensorAlarm.WATCH_MS)) {
+            feeds.hear(new FeedHealth("feed:cape", 1_000L + round, 0, 0, sources, 0, false));
+            if (round < 10) {
+                feeds.hear(new FeedHealth("feed:cape", round, 0, 0, sources, 0, false));
+            }
+            sensors.watch(2);
+            sensors.judge().join();
+        }
+        assertThat(dead).isNotEmpty();
+    }
 
     @Test
     void aSensorAndAFeedThatComeAndDieWithoutTheControllerAreMissedAndSavedLater() {

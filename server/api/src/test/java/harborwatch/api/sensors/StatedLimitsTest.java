@@ -2,18 +2,44 @@ package harborwatch.api.sensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.api.TestServer;
 import harborwatch.api.ingest.RecentBearings;
 import harborwatch.model.Bbox;
 import harborwatch.model.Observations;
+import harborwatch.model.UntrackedReport;
+import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class StatedLimitsTest {
     private final long nowMs = System.currentTimeMillis();
+
+    @Test
+    void aNodeListsTheBearingsThatCameWhileItWasDown() throws IOException {
+        var nodes = new FakeDisks(new FakeNode(), 3, 0);
+        List<RecentBearings> bearings = Stream.of(1, 2)
+                .map(node -> new RecentBearings(nodes.peersOf(node), () -> List.of(1, 2, 3), InstantSource.system()))
+                .toList();
+        var batch = new Observations();
+        UntrackedReport.setBearing(batch, batch.add("finder", 1, nowMs, 391_234_567, 231_234_567), 70.1f, 2);
+        try (var _ = new TestServer(new FakeNode(), "127.0.0.1", TestServer.ROOMY, bearings.get(0))) {
+            bearings.get(0).onSaved(batch);
+            try (var second = new TestServer(new FakeNode(), "127.0.0.1", TestServer.ROOMY, bearings.get(1))) {
+                assertThat(second.send(second.request("/v1/bearings", TestServer.ADMIN))
+                                .body())
+                        .contains("finder");
+            }
+        }
+        // Its own message, if that comes after all, is the same bearing.
+        bearings.get(0).onSaved(batch);
+        assertThat(bearings.get(1).recent()).hasSize(1);
+    }
 
     @Test
     void aShipHasOneLastKnownPositionHoweverAnOldRowSpellsHer() {

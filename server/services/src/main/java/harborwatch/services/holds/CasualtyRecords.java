@@ -27,10 +27,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * With no archive, copies each casualty's own observations to the {@link Overflow} before they expire, from an hour before its call
@@ -49,12 +51,15 @@ public final class CasualtyRecords implements CopiedObservations {
     /** Sensors with more casualties than are copied at once have a queue and room apart, so that a broken one costs no other's. */
     private static final String FLOODS = "floods";
 
+    /** So have the casualties that an officer has acknowledged, so that calls which nobody vouches for cost them nothing. */
+    private static final String ACKNOWLEDGED = "acknowledged";
+
     /** Reads of history. Both block. */
     record Source(
             Function<ObservationQuery, ObservationPage> observations, Function<History.Search, List<Chunk>> tracks) {}
 
-    /** By alert, how far its observations have been copied, and of which track. */
-    record Progress(long track, long until) {}
+    /** By alert, how far its observations have been copied, of which track, and whether it had been acknowledged. */
+    record Progress(long track, long until, @Nullable Boolean acknowledged) {}
 
     private final Registry registry;
     private final Overflow overflow;
@@ -89,14 +94,15 @@ public final class CasualtyRecords implements CopiedObservations {
                 .filter(alert -> (alert.track() != 0 || alert.identity() != null)
                         && copiedUntil(alert) < Math.min(nowMs - Gaps.LATEST_MS, endOf(alert)))
                 .toList();
-        Map<String, Long> bySensor =
-                behind.stream().collect(Collectors.groupingBy(CasualtyRecords::sensorOf, Collectors.counting()));
-        Map<Boolean, List<Alert>> byFlood = behind.stream()
-                .collect(Collectors.partitioningBy(
-                        alert -> bySensor.getOrDefault(sensorOf(alert), 0L) > ALERTS_AT_ONCE));
+        var byPayer = new TreeMap<String, List<Alert>>();
+        behind.stream()
+                .collect(Collectors.groupingBy(alert -> Map.entry(sensorOf(alert), alert.acknowledged() != null)))
+                .forEach((group, some) -> {
+                    String payer = some.size() > ALERTS_AT_ONCE ? FLOODS : group.getValue() ? ACKNOWLEDGED : Bundle.ALL;
+                    byPayer.computeIfAbsent(payer, _ -> new ArrayList<>()).addAll(some);
+                });
         var payers = new ArrayList<String>();
-        byFlood.forEach((isFlood, some) -> {
-            String payer = isFlood ? FLOODS : Bundle.ALL;
+        byPayer.forEach((payer, some) -> {
             if (copyIfDue(some, payer, source, nowMs, reachMs)) {
                 payers.add(payer);
             }
@@ -136,7 +142,8 @@ public final class CasualtyRecords implements CopiedObservations {
                             query, source.observations, page -> found.addAll(page, 0, page.size())));
             progress.put(
                     keyOf(alert),
-                    Json.MAPPER.writeValueAsString(new Progress(alert.track(), Math.min(finalMs, span.to()))));
+                    Json.MAPPER.writeValueAsString(new Progress(
+                            alert.track(), Math.min(finalMs, span.to()), alert.acknowledged() == null ? null : true)));
         }
         save(found, payer);
         unsaved.putAll(progress);
@@ -194,10 +201,11 @@ public final class CasualtyRecords implements CopiedObservations {
         }
     }
 
-    /** A new track may bring a past of its own, so it is read from the start. */
+    /** A new track may bring a past of its own, so it is read from the start. So is one that has just been acknowledged, for its own room. */
     private long copiedUntil(Alert alert) {
         return progressOf(alert)
-                .filter(progress -> progress.track == alert.track())
+                .filter(progress -> progress.track == alert.track()
+                        && (alert.acknowledged() == null || progress.acknowledged != null))
                 .mapToLong(Progress::until)
                 .findAny()
                 .orElse(DistressHolds.startOf(alert) - 1);

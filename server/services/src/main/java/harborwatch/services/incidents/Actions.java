@@ -71,13 +71,10 @@ public final class Actions {
                 .filter(note -> isAmong(tracks, note.track())
                         || (note.identity() != null && identities.contains(note.identity())))
                 .toList();
-        Set<String> keptIds = kept.stream().map(Note::note).collect(Collectors.toSet());
         Stream<Action> logged = auditEvents.stream()
                 .filter(auditEvent -> Objects.equals(auditEvent.status(), 200))
                 .flatMap(this::in)
-                .filter(done -> done.track == null
-                        || done.text == null
-                        || !keptIds.contains(Note.idOf(done.track, done.by, done.text)));
+                .filter(done -> kept.stream().noneMatch(note -> wrote(done, note)));
         Map<String, List<PublishedAlert>> merged =
                 alerts.stream().collect(Collectors.groupingBy(alert -> Strings.nullToEmpty(alert.into())));
         return Streams.concat(
@@ -88,6 +85,13 @@ public final class Actions {
                         logged)
                 .sorted(Comparator.comparingLong(Action::time))
                 .toList();
+    }
+
+    private static boolean wrote(Action done, Note note) {
+        return done.track != null
+                && done.text != null
+                && Math.abs(done.time - note.time()) <= Note.REPEAT_MS
+                && note.wasWritten(done.track, done.by, done.text);
     }
 
     boolean concerns(AuditEvent auditEvent) {

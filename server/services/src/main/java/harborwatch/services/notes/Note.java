@@ -8,7 +8,12 @@ import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import org.jspecify.annotations.Nullable;
 
-/** An officer's note on a track. Its {@code heir} is the track that has had the reports of its own since a supervisor merged or ended that. */
+/**
+ * An officer's note on a track.
+ *
+ * @param heir the track that has had the reports of its own since a supervisor merged or ended that
+ * @param identityCorrected true if the identity was a supervisor's word, which may be taken back; else absent
+ */
 public record Note(
         String note,
         String track,
@@ -17,23 +22,32 @@ public record Note(
         long time,
         long until,
         String text,
-        @Nullable String heir) {
+        @Nullable String heir,
+        @Nullable Boolean identityCorrected) {
     public static final String TABLE = "notes";
     public static final int USUAL_S = 86_400;
 
-    /** By the track on which it was written, so that one which is sent again takes its own place. */
+    /** The same words by the same person within this time are taken for a repeat of the request. */
+    public static final long REPEAT_MS = 60_000;
+
+    /** By the track on which it was written, so that one which is sent again takes its own place. A later one adds its number. */
     public static String idOf(String track, String by, String text) {
         return Hashing.farmHashFingerprint64()
                 .hashString(String.join("\n", track, by, text), UTF_8)
                 .toString();
     }
 
+    /** Whether its id is that of some note with these words. */
+    public boolean wasWritten(String onTrack, String author, String words) {
+        return (note + "-").startsWith(idOf(onTrack, author, words) + "-");
+    }
+
     public Note on(String id, @Nullable String next) {
-        return new Note(note, id, identity, by, time, until, text, next);
+        return new Note(note, id, identity, by, time, until, text, next, identityCorrected);
     }
 
     Note endedBy(long timeMs) {
-        return new Note(note, track, identity, by, time, Math.min(until, timeMs), text, heir);
+        return new Note(note, track, identity, by, time, Math.min(until, timeMs), text, heir, identityCorrected);
     }
 
     public boolean isPartOf(Trail trail) {

@@ -22,9 +22,12 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CasualtyRecordsTest {
     private static final long MINUTE = 60_000;
@@ -90,8 +93,22 @@ class CasualtyRecordsTest {
 
     @Test
     void oneSensorsFloodOfCallsNeitherHoldsUpNorPushesOutAnothersCasualty() {
+        outlastsAFlood(callOn(7, "dsc"), _ -> "broken");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void noFloodDoesSoToAnAcknowledgedCasualty(int sensors) {
+        var call = new AlertDraft(7, Cause.DISTRESS, Priority.EMERGENCY, now, new Alert.Origin(0, 1, now));
+        call.track = 7;
+        call.sensor = "broken-0";
+        call.acknowledged = new Alert.Mark("north-desk", now);
+        outlastsAFlood(call.toAlert(), track -> "broken-" + track % sensors);
+    }
+
+    private void outlastsAFlood(Alert real, LongFunction<String> sensorOf) {
         disks = new FakeDisks(registry, 3, 1 << 15);
-        var calls = new ArrayList<Alert>(List.of(callOn(7, "dsc")));
+        var calls = new ArrayList<Alert>(List.of(real));
         var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
         var random = new Random(1);
         for (int minute = 0; minute < 120; minute += 5, now += 5 * MINUTE) {
@@ -99,7 +116,7 @@ class CasualtyRecordsTest {
             on(1).copy(calls, true, source, now, REACH);
             for (int more = 0; more < 110; more++) {
                 long track = 100L + calls.size();
-                calls.add(callOn(track, "broken"));
+                calls.add(callOn(track, sensorOf.apply(track)));
                 // Long names make the flood fill its room.
                 int row = saved.rows().add("broken", track, now, random.nextInt(1 << 29), random.nextInt(1 << 29));
                 saved.rows().setIdentity(row, "x:" + new BigInteger(300, random).toString(36));

@@ -31,6 +31,6 @@ final class PastNotesTest {
     }
 
     private static Note noteAt(long time) {
-        return new Note("id", "7", null, "Ada", time, time + WEEK_MS, "watch her", null);
+        return new Note("id", "7", null, "Ada", time, time + WEEK_MS, "watch her", null, null);
     }
 }
