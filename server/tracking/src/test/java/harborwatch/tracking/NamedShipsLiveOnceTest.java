@@ -2,6 +2,7 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Correction;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.Outline;
@@ -9,6 +10,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +127,25 @@ class NamedShipsLiveOnceTest {
                     .filteredOn(row -> (desk.picture.rows().flags(row) & TrackRows.FLAG_IDENTITY_CONFLICT) != 0)
                     .hasSize(2);
         }
+    }
+
+    @Test
+    @KnownBug("given-identity-is-not-flagged")
+    void soAreAShipAndABoatToWhichASupervisorHasGivenHerIdentity() {
+        var desk = new Desk(391_000_000, 232_000_000, 2, (_, lonE7) -> lonE7 > 240_000_000 ? 1 : 0);
+        IntConsumer traffic = _ -> {
+            desk.fix("ais", "mmsi:240000101", 0, 0, 0, 0);
+            desk.fix("ais", "mmsi:240000100", 140_000, 0, 0, 0);
+        };
+        desk.play(0, 30, traffic);
+        int boat = desk.liveRows().stream()
+                .filter(row -> desk.missM(row, 0, 0) < 50)
+                .findAny()
+                .orElseThrow();
+        desk.correct(Correction.Action.IDENTIFY, desk.picture.rows().id(boat), 0, "mmsi:240000100");
+        desk.play(30, 90, traffic);
+
+        assertThat(flagged(desk)).isEqualTo(2);
     }
 
     @ParameterizedTest

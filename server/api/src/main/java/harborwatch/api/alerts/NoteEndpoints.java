@@ -93,8 +93,8 @@ public record NoteEndpoints(
     }
 
     /** Whether a note goes from its own track to another with its identity. A supervisor's word must be known to have stood. */
-    private static boolean passesOn(Note note, Optional<Trail> own, Trail other) {
-        return own.filter(trail -> isLiveNamesake(trail, other)).isEmpty()
+    private static boolean passesOn(Note note, Optional<Trail> own, Trail trail) {
+        return own.filter(other -> isLiveNamesake(other, trail)).isEmpty()
                 && (note.identityCorrected() == null
                         || own.map(Note::identityOf).equals(Optional.ofNullable(note.identity())));
     }
