@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,11 +102,16 @@ public final class Archiver {
     private long surveyedAtMs;
 
     /** {@code shardsBegun} gives the highest {@link #shardsBegun} that the cluster has noted for this archive. */
-    public Archiver(ArchiveSettings settings, String cluster, LongSupplier mostBytes, IntSupplier shardsBegun) {
+    public Archiver(
+            ArchiveSettings settings,
+            String cluster,
+            Supplier<String> founding,
+            LongSupplier mostBytes,
+            IntSupplier shardsBegun) {
         this.settings = settings;
         this.cluster = cluster;
         this.mostBytes = mostBytes;
-        archive = new Archive(settings.store(), shardsBegun);
+        archive = new Archive(settings.store(), shardsBegun, founding);
     }
 
     public Report report(long nowMs) {

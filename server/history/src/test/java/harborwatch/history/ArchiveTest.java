@@ -14,6 +14,7 @@ import harborwatch.history.archive.ArchiveSettings;
 import harborwatch.history.archive.Extent;
 import harborwatch.history.archive.Inventory;
 import harborwatch.history.archive.Kept;
+import harborwatch.history.archive.Manifest;
 import harborwatch.history.archive.ObjectStore;
 import harborwatch.history.archive.OldManifests;
 import harborwatch.history.archive.S3Server;
@@ -375,7 +376,7 @@ class ArchiveTest {
         var restarted = new ShardArchiver(0, "coast", new Archive(coast.store), coast.settings);
         assertThatThrownBy(restarted::checkThatItIsNewIfEmpty).hasMessageContaining("now has none");
         coast.store.objects.clear();
-        var told = new ShardArchiver(0, "coast", new Archive(coast.store, () -> 2), coast.settings);
+        var told = new ShardArchiver(0, "coast", new Archive(coast.store, () -> 2, () -> "first"), coast.settings);
         assertThatThrownBy(told::checkThatItIsNewIfEmpty).hasMessageContaining("now has none");
     }
 
@@ -409,6 +410,25 @@ class ArchiveTest {
         assertThat(coast.store.list("shard-0/alerts/"))
                 .as("a pack and a listing")
                 .hasSize(2);
+    }
+
+    @Test
+    void aSecondFoundingChangesNothingInTheFirstsArchive() {
+        coast.run(5);
+        Inventory inventory =
+                Objects.requireNonNull(coast.archived.shards.getFirst().recorder.inventory());
+        Map<String, byte[]> before = Map.copyOf(coast.store.objects);
+        var ofSecond = new Archive(coast.store, () -> 0, () -> "second");
+
+        assertThatThrownBy(() ->
+                        new ShardArchiver(0, "coast", ofSecond, coast.settings).advance(inventory, 2, coast::holds))
+                .hasMessageContaining("another founding");
+        assertThatThrownBy(() -> ofSecond.read("coast", 1, all -> all)).hasMessageContaining("another founding");
+        assertThat(coast.store.objects).isEqualTo(before);
+        assertThat(new Archive(coast.store).<List<Manifest>>read("coast", 1, all -> all))
+                .as("with no cluster")
+                .extracting(Manifest::founding)
+                .containsOnly("first");
     }
 
     @Test
@@ -626,7 +646,7 @@ class ArchiveTest {
         coast.run(8);
         coast.store.objects.keySet().removeIf(name -> name.startsWith("manifests/1"));
         assertThatThrownBy(() -> new ArchiveReader(coast.store)).hasMessageContaining("now has none");
-        assertThatThrownBy(() -> new Archive(new FlakyStore(), () -> 2).manifests(2))
+        assertThatThrownBy(() -> new Archive(new FlakyStore(), () -> 2, () -> "first").manifests(2))
                 .hasMessageContaining("now has none");
     }
 

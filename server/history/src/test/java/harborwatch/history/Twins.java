@@ -52,7 +52,7 @@ final class Twins implements AutoCloseable, Archiver.Sources {
         random = new Random(seed);
         ships = IntStream.range(0, SHIPS).mapToObj(Ship::new).toList();
         settings = new ArchiveSettings("memory", otherStore.orElse(store), observations, trails);
-        archiver = new Archiver(settings, "coast", () -> Math.min(diskBytes, roomOnDisk), () -> 0);
+        archiver = new Archiver(settings, "coast", () -> "first", () -> Math.min(diskBytes, roomOnDisk), () -> 0);
         archived = new OneNode(
                 new Retention(Duration.ofMinutes(10), Math.min(diskBytes, 1 << 30)),
                 Optional.of(archiver),

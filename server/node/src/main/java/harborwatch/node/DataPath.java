@@ -58,6 +58,7 @@ record DataPath(
 
     static DataPath create(
             NodeConfig config,
+            Supplier<String> founding,
             Peers peers,
             Gossip gossip,
             Registry registry,
@@ -108,6 +109,7 @@ record DataPath(
                         .map(archive -> new Archiver(
                                 archive,
                                 config.clusterId(),
+                                founding,
                                 mostUnarchived,
                                 () -> ArchiveKeeper.shardsBegun(registry, archive.url()))));
         var backups = new Backups(history, peers, directory, shards);

@@ -172,6 +172,7 @@ public final class Node implements Closeable {
                         peers, () -> Sets.filter(copy.get().topology().members().keySet(), gossip::isUp));
         data = DataPath.create(
                 config,
+                () -> provenance.origin().founding(),
                 peers,
                 gossip,
                 controller,

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -46,6 +47,7 @@ public final class Archive {
     private record Listing(List<PackEntry> packs) {}
 
     final ObjectStore store;
+    final Supplier<String> founding;
     private final IntSupplier shardsBegun;
 
     private final Map<Integer, Manifest> lastSeen = new ConcurrentHashMap<>();
@@ -57,11 +59,15 @@ public final class Archive {
 
     /** With no cluster to say what it should have. */
     public Archive(ObjectStore store) {
-        this(store, () -> 0);
+        this(store, () -> 0, () -> "");
     }
 
-    /** {@code shardsBegun} says how many shards, from the first on, the cluster knows to have had a manifest there. */
-    public Archive(ObjectStore store, IntSupplier shardsBegun) {
+    /**
+     * @param shardsBegun how many shards, from the first on, the cluster knows to have had a manifest there
+     * @param founding the id that was drawn as the cluster was founded
+     */
+    public Archive(ObjectStore store, IntSupplier shardsBegun, Supplier<String> founding) {
+        this.founding = founding;
         this.shardsBegun = shardsBegun;
         this.store = store;
     }
@@ -99,8 +105,9 @@ public final class Archive {
     public <T> T read(String cluster, int leastShards, Function<List<Manifest>, T> reader) {
         return read(
                 leastShards,
-                now -> reader.apply(
-                        now.stream().map(manifest -> manifest.ownedBy(cluster)).toList()));
+                now -> reader.apply(now.stream()
+                        .map(manifest -> manifest.ownedBy(cluster, founding.get()))
+                        .toList()));
     }
 
     /** A shard that has packs but has lost its manifests is not empty, and must not be begun anew: sweeps would delete them. */

@@ -11,6 +11,7 @@ import java.util.List;
  * The pointer to all that the archive has of one shard. Creating the next version is the commit, and only one writer can.
  *
  * @param version from 1; 0 stands for a shard that has none yet
+ * @param founding which founding of that cluster; empty if 0.14.0 or earlier wrote it
  * @param shards how many the cluster had
  * @param catalogs by {@link Series}
  */
@@ -18,6 +19,7 @@ public record Manifest(
         int shard,
         long version,
         String cluster,
+        String founding,
         int shards,
         Clock clock,
         Terms terms,
@@ -66,6 +68,7 @@ public record Manifest(
                 shard,
                 0,
                 "",
+                "",
                 0,
                 new Clock(0, 0, 0, 0),
                 new Terms(0, 0, 0),
@@ -77,10 +80,16 @@ public record Manifest(
         return catalogs.get(series.ordinal());
     }
 
-    public Manifest ownedBy(String ownCluster) {
+    /** An empty {@code ownFounding} stands for any. */
+    Manifest ownedBy(String ownCluster, String ownFounding) {
         if (version > 0 && !cluster.equals(ownCluster)) {
             throw ArchiveException.unusable("it is another cluster's, by " + FOLDER + shard
                     + "/; give this one a folder or a prefix of its own");
+        }
+        // A second founding knows none of the first's holds, and would delete all that they keep.
+        if (!founding.isEmpty() && !ownFounding.isEmpty() && !founding.equals(ownFounding)) {
+            throw ArchiveException.unusable("it belongs to another founding of this cluster, by " + FOLDER + shard
+                    + "/; reunite the two, or give this one a folder or a prefix of its own");
         }
         return this;
     }
@@ -103,6 +112,7 @@ public record Manifest(
         out.putLong(terms.observationsMs).putLong(terms.trailsMs).putLong(terms.inForceAtKeptMs);
         out.putList(catalogs, Catalog::write);
         origin.write(out);
+        out.putString(founding);
         byte[] compressed = Piece.compress(out.toBytes());
         return new ByteWriter()
                 .putInt(Piece.checksumOf(compressed))
@@ -116,15 +126,16 @@ public record Manifest(
             throw ArchiveException.damaged(name);
         }
         var in = new ByteReader(Piece.expand(compressed)).expectVersion("the archive's " + name, FORMAT);
-        var manifest = new Manifest(
-                in.getVarintAsInt(),
-                in.getVarint(),
-                in.getString(),
-                in.getVarintAsInt(),
-                new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong()),
-                new Terms(in.getLong(), in.getLong(), in.getLong()),
-                in.getList(Catalog::read),
-                Origin.read(in));
+        int shard = in.getVarintAsInt();
+        long version = in.getVarint();
+        String cluster = in.getString();
+        int shards = in.getVarintAsInt();
+        var clock = new Clock(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        var terms = new Terms(in.getLong(), in.getLong(), in.getLong());
+        List<Catalog> catalogs = in.getList(Catalog::read);
+        Origin origin = Origin.read(in);
+        String founding = in.remaining() > 0 ? in.getString() : "";
+        var manifest = new Manifest(shard, version, cluster, founding, shards, clock, terms, catalogs, origin);
         if (!name.equals(name(manifest.shard, manifest.version))) {
             throw ArchiveException.damaged(name);
         }

@@ -124,6 +124,7 @@ final class Revision {
                 base.shard(),
                 base.version() + 1,
                 cluster,
+                archive.founding.get(),
                 shards,
                 clock,
                 terms,

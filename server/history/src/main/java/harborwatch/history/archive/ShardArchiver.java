@@ -155,7 +155,7 @@ public final class ShardArchiver {
     }
 
     private Manifest ownManifest() {
-        Manifest own = archive.manifest(shard).ownedBy(cluster);
+        Manifest own = archive.manifest(shard).ownedBy(cluster, archive.founding.get());
         // Another cluster may have fewer shards.
         return own.version() > 0 ? own : archive.read(cluster, shard + 1, all -> all.get(shard));
     }

@@ -56,6 +56,7 @@ public final class OldManifests {
                 0,
                 last.version() + 1,
                 last.cluster(),
+                "",
                 last.shards(),
                 last.clock(),
                 last.terms(),

@@ -26,7 +26,7 @@ public record FolderArchive(Path folder, String cluster, int days) {
 
     /** That of a node which has just started. */
     public Archiver archiver() {
-        return new Archiver(settings(), cluster, () -> Long.MAX_VALUE, () -> 1);
+        return new Archiver(settings(), cluster, () -> "", () -> Long.MAX_VALUE, () -> 1);
     }
 
     /** As the shard's worker does once a minute. */

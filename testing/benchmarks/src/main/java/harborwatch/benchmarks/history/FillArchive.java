@@ -85,7 +85,8 @@ public final class FillArchive implements Callable<Integer>, Archiver.Sources {
 
     private void fill(int shard, NodeConfig node, long end) {
         var cells = new CellMap(9, shards);
-        var archiver = new Archiver(node.archive().orElseThrow(), node.clusterId(), () -> Long.MAX_VALUE, () -> 0);
+        var archiver =
+                new Archiver(node.archive().orElseThrow(), node.clusterId(), () -> "", () -> Long.MAX_VALUE, () -> 0);
         try (var history = new History(
                 idle(Peers.class),
                 new SoleNodeDirectory(cells, shards),
