@@ -83,6 +83,7 @@ final class Forwarder {
     private final List<Batch> answered = new ArrayList<>();
 
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
+    private final Queue<Parked> old = new ConcurrentLinkedQueue<>();
     private final AtomicLong rowsInMemory = new AtomicLong();
     private volatile boolean isLate;
     private volatile long mostInMemory = Long.MAX_VALUE;
@@ -130,12 +131,30 @@ final class Forwarder {
             var pending = new Pending(batch, batch.rows().size(), time.elapsedMs() - left.ageMs());
             if (isLate || left.ageMs() <= Verdict.REPEAT_WINDOW_MS) {
                 sendOrPark(pending, batch.rows(), true);
+            } else if (hasSignal(batch.rows())) {
+                giveUpAsLate(batch, pending.elapsedMs);
             } else {
-                // The cluster could only refuse these, and a long outage's would keep new reports waiting.
-                rowsInMemory.addAndGet(pending.rows);
-                onReceipt(pending, batch.rows(), row -> row, _ -> new Answer(Verdict.LATE, ""), true);
+                old.add(new Parked(left.number(), pending.elapsedMs, true));
             }
         }
+    }
+
+    /** For one thread, after {@link #resendRecovered}. A long outage's batches take minutes, for which no source must wait. */
+    void sortOutOld() throws IOException {
+        for (Parked next = old.poll(); next != null && !Thread.currentThread().isInterrupted(); next = old.poll()) {
+            giveUpAsLate(spool.read(next.number), next.elapsedMs);
+        }
+    }
+
+    /** The cluster could only refuse it, and would keep new reports waiting meanwhile. */
+    private void giveUpAsLate(Batch batch, long elapsedMs) {
+        var pending = new Pending(batch, batch.rows().size(), elapsedMs);
+        rowsInMemory.addAndGet(pending.rows);
+        onReceipt(pending, batch.rows(), row -> row, _ -> new Answer(Verdict.LATE, ""), true);
+    }
+
+    private static boolean hasSignal(Observations rows) {
+        return IntStream.range(0, rows.size()).anyMatch(row -> CallForwarder.signalIn(rows, row) != null);
     }
 
     /** For one thread. */
@@ -326,8 +345,7 @@ final class Forwarder {
     private void settle(@Nullable Batch spooled, int count) {
         refusals.flush();
         if (spooled != null) {
-            Observations rows = spooled.rows();
-            if (IntStream.range(0, rows.size()).allMatch(row -> CallForwarder.signalIn(rows, row) == null)) {
+            if (!hasSignal(spooled.rows())) {
                 spool.settle(spooled);
             } else {
                 synchronized (answered) {
