@@ -1,5 +1,6 @@
 package harborwatch.cli.access;
 
+import com.google.common.base.Splitter;
 import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
@@ -12,6 +13,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +22,23 @@ import picocli.CommandLine.Option;
 
 /** How a command reaches a cluster. No option takes the token itself, which other users could read in {@code ps}. */
 public final class ClientOptions {
+    private static final String URL_VARIABLE = "HARBOR_WATCH_URL";
     private static final String TOKEN_VARIABLE = "HARBOR_WATCH_TOKEN";
+    private static final String AUTHORITY_VARIABLE = "HARBOR_WATCH_CA";
+
+    private final Map<String, String> environment;
 
     @Option(
             names = "--data",
             paramLabel = "DIR",
-            description = "The folder of a cluster made here. It supplies the addresses, admin token and authority.")
+            description = "The folder of a cluster made here. It supplies the addresses, admin token and authority,"
+                    + " in place of those in the environment.")
     private @Nullable Path data;
 
     @Option(
             names = "--url",
             paramLabel = "URL",
             split = ",",
-            defaultValue = "${env:HARBOR_WATCH_URL}",
             description = "One or more nodes, as in https://node1:8401. Default: $HARBOR_WATCH_URL.")
     private @Nullable List<URI> urls;
 
@@ -46,9 +53,16 @@ public final class ClientOptions {
     @Option(
             names = "--ca",
             paramLabel = "FILE",
-            defaultValue = "${env:HARBOR_WATCH_CA}",
             description = "The cluster's ca.pem, for https. Default: $HARBOR_WATCH_CA.")
     private @Nullable Path authority;
+
+    public ClientOptions() {
+        this(System.getenv());
+    }
+
+    ClientOptions(Map<String, String> environment) {
+        this.environment = environment;
+    }
 
     /** For a command that goes on trying by itself. */
     public HarborClient connect() throws IOException {
@@ -106,7 +120,19 @@ public final class ClientOptions {
     }
 
     private @Nullable Path authorityFile() {
-        return authority == null && data != null ? new ClusterFolder(data).authorityCertificate() : authority;
+        if (authority != null) {
+            return authority;
+        }
+        return variable(AUTHORITY_VARIABLE)
+                .map(Path::of)
+                .orElse(data == null ? null : new ClusterFolder(data).authorityCertificate());
+    }
+
+    /** An environment that has addresses describes a cluster, which need not be the one that {@code --data} names. */
+    private Optional<String> variable(String name) {
+        return data != null && environment.containsKey(URL_VARIABLE)
+                ? Optional.empty()
+                : Optional.ofNullable(environment.get(name));
     }
 
     public List<URI> nodes() throws IOException {
@@ -114,7 +140,18 @@ public final class ClientOptions {
             return urls;
         }
         if (data == null) {
-            throw new UserError("say which cluster: --data DIR for one made here, or --url");
+            String addresses = variable(URL_VARIABLE)
+                    .orElseThrow(() -> new UserError("say which cluster: --data DIR for one made here, or --url"));
+            try {
+                return Splitter.on(',')
+                        .trimResults()
+                        .omitEmptyStrings()
+                        .splitToStream(addresses)
+                        .map(URI::create)
+                        .toList();
+            } catch (IllegalArgumentException e) {
+                throw new UserError("$" + URL_VARIABLE + " is not a list of addresses: " + e.getMessage(), e);
+            }
         }
         var folder = new ClusterFolder(data);
         if (!folder.exists()) {
@@ -124,7 +161,7 @@ public final class ClientOptions {
     }
 
     public String token() throws IOException {
-        String fromEnvironment = System.getenv(TOKEN_VARIABLE);
+        String fromEnvironment = variable(TOKEN_VARIABLE).orElse(null);
         if (tokenFile != null) {
             return tokenIn(tokenFile);
         }
@@ -134,7 +171,7 @@ public final class ClientOptions {
         if (data == null) {
             throw new UserError("give a token: --token-file FILE, or $" + TOKEN_VARIABLE);
         }
-        return tokenIn(new ClusterFolder(data).adminToken());
+        return new ClusterFolder(data).readAdminToken();
     }
 
     private static String tokenIn(Path file) throws IOException {

@@ -58,6 +58,8 @@ final class ClusterCommand implements Callable<Integer> {
 
     private ClusterFolder resumed() throws IOException {
         var folder = new ClusterFolder(data);
+        // It is needed to tell when the nodes are ready.
+        var _ = folder.readAdminToken();
         int basePort = folder.basePort();
         if (founding.basePort().orElse(basePort) != basePort) {
             throw new UserError("the cluster in " + data + " has the base port " + basePort);

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -135,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private HarborClient connect(List<URI> urls, Path trusted) throws IOException {
-        return new HarborClient(urls, Files.readString(folder.adminToken()), HarborClient.trusting(trusted));
+        return new HarborClient(urls, folder.readAdminToken(), HarborClient.trusting(trusted));
     }
 
     private void awaitReady(int node, HarborClient client) throws InterruptedException {

@@ -2,11 +2,13 @@ package harborwatch.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import harborwatch.cli.Main;
 import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,5 +38,26 @@ final class ClusterCommandTest {
                 .execute("cluster", "--nodes", "1", "--data", path.toString(), "--set", setting);
 
         assertThat(errors.toString()).contains(refusal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "admin.token, admin.token is missing",
+        "admin.token ca.key, admin.token is missing",
+        "admin.token node-1.yaml, already holds a cluster"
+    })
+    void aFolderThatLacksSomeFilesKeepsTheOthers(String missing, String refusal, @TempDir Path path)
+            throws IOException {
+        var folder = ClusterFolder.create(path, List.of(ClusterFolder.Host.LOCAL), 8400, Map.of());
+        String authority = Files.readString(folder.authorityCertificate());
+        for (String name : Splitter.on(' ').split(missing)) {
+            Files.delete(path.resolve(name));
+        }
+        var errors = new StringWriter();
+
+        Main.commandLine().setErr(new PrintWriter(errors, true)).execute("cluster", "--data", path.toString());
+
+        assertThat(errors.toString()).contains(refusal);
+        assertThat(folder.authorityCertificate()).hasContent(authority);
     }
 }

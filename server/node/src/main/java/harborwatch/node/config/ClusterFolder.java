@@ -61,8 +61,8 @@ public record ClusterFolder(Path path) {
             throw new FormatException("nodes on one host cannot have the same ports");
         }
         var folder = new ClusterFolder(path);
-        if (folder.exists()) {
-            throw new IOException(path + " already holds a cluster");
+        if (folder.hasAnyFile()) {
+            throw new IOException(path + " already holds a cluster, or some of its files");
         }
         var members = new ArrayList<Member>();
         hosts.forEach(host ->
@@ -86,7 +86,6 @@ public record ClusterFolder(Path path) {
         writePrivate(folder.authorityKey(), Pem.of(authority.key()));
         Files.writeString(folder.authorityCertificate(), Pem.of(authority.certificate()));
         folder.listMembers();
-        // Last, since it marks the folder as complete.
         writePrivate(folder.adminToken(), token + "\n");
         return folder;
     }
@@ -171,8 +170,27 @@ public record ClusterFolder(Path path) {
         }
     }
 
-    public boolean exists() {
-        return Files.exists(adminToken());
+    /** Any of its files may have been moved to a safer place, and a new cluster would overwrite the only copy of the others. */
+    private boolean hasAnyFile() throws IOException {
+        return Files.isDirectory(path)
+                && (!ids(true).isEmpty()
+                        || Stream.of(adminToken(), authorityKey(), path.resolve("node-1"))
+                                .anyMatch(Files::exists));
+    }
+
+    public boolean exists() throws IOException {
+        return Files.isDirectory(path) && !nodes().isEmpty();
+    }
+
+    public String readAdminToken() throws IOException {
+        String token =
+                Files.exists(adminToken()) ? Files.readString(adminToken()).strip() : "";
+        if (token.isEmpty()) {
+            throw new IOException(
+                    adminToken()
+                            + " is missing or empty. Put it back. If every admin token is lost, docs/security.md says how to make another");
+        }
+        return token;
     }
 
     /** The nodes that have a file here, in order. */
