@@ -1,9 +1,12 @@
 package harborwatch.api.http;
 
+import com.google.common.net.InetAddresses;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -12,6 +15,8 @@ import java.util.stream.Stream;
  * other site may call or frame it. No cookie grants anything, so another site has no sign-in to borrow.
  */
 final class BrowserPolicy {
+    private static final Pattern IPV6_HOST = Pattern.compile("\\[[0-9a-f:]+]");
+
     private final ApiConfig config;
 
     BrowserPolicy(ApiConfig config) {
@@ -43,8 +48,11 @@ final class BrowserPolicy {
     }
 
     void applyToPage(RoutingContext request) {
-        String sources =
-                Stream.concat(nodeOrigins(), config.tileOrigins().stream()).collect(Collectors.joining(" "));
+        String sources = Stream.concat(nodeOrigins(), config.tileOrigins().stream())
+                // A policy cannot name an IPv6 address.
+                .map(origin -> IPV6_HOST.matcher(origin).replaceFirst("*"))
+                .distinct()
+                .collect(Collectors.joining(" "));
         String policy = String.join(
                 "; ",
                 "default-src 'self'",
@@ -63,10 +71,18 @@ final class BrowserPolicy {
         request.next();
     }
 
-    /** People type localhost for 127.0.0.1, and browsers leave a default port out. */
+    /** As a browser writes it: in small letters, with the shortest form of an address, and no default port. */
+    private static String originOf(String url) {
+        return IPV6_HOST
+                .matcher(url.toLowerCase(Locale.ROOT))
+                .replaceFirst(host -> InetAddresses.toUriString(InetAddresses.forUriString(host.group())))
+                .replaceFirst("^(https://.*):443$|^(http://.*):80$", "$1$2");
+    }
+
+    /** People type localhost for 127.0.0.1. */
     private Stream<String> nodeOrigins() {
         return config.nodeUrls().get().stream()
-                .map(url -> url.replaceFirst("^(https://.*):443$", "$1"))
+                .map(BrowserPolicy::originOf)
                 .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
                 .distinct();
     }

@@ -48,7 +48,7 @@ public final class SensorEndpoints implements Endpoints {
     private static final String MUTED = SensorMemory.MUTED;
     private static final int VERSION = 1;
     private static final long TIMEOUT_MS = 700;
-    // What a report says of its node. One of 0.13.0 says neither.
+    // What a report says of its node, each in a byte of its own, since 0.14.0 takes any first byte but 0 for the first.
     private static final int LACKS_ROOM = 1;
     private static final int HAS_JUST_STARTED = 2;
 
@@ -219,7 +219,7 @@ public final class SensorEndpoints implements Endpoints {
                 .thenApplyAsync(done -> combine(reports));
     }
 
-    private ByteBuffer report() {
+    ByteBuffer report() {
         var out = new ByteWriter().putByte(VERSION);
         ledger.write(out);
         List<SensorEstimate> estimates = localEstimates.get();
@@ -229,7 +229,8 @@ public final class SensorEndpoints implements Endpoints {
             out.putFloat(estimate.rangeBiasM()).putFloat(estimate.bearingBiasDeg());
         }
         boolean hasJustStarted = Math.abs(ledger.now() - startedMs) < 3 * SensorAlarm.WATCH_MS;
-        return out.putByte((ledger.lacksSome() ? LACKS_ROOM : 0) | (hasJustStarted ? HAS_JUST_STARTED : 0))
+        return out.putByte(ledger.lacksSome() ? LACKS_ROOM : 0)
+                .putByte(hasJustStarted ? HAS_JUST_STARTED : 0)
                 .view();
     }
 
@@ -292,6 +293,10 @@ public final class SensorEndpoints implements Endpoints {
                     .computeIfAbsent(estimate.sensor(), sensor -> new ArrayList<>())
                     .add(estimate);
         }
-        return in.remaining() > 0 ? in.getByte() : 0;
+        int flags = 0;
+        while (in.remaining() > 0) {
+            flags |= in.getByte();
+        }
+        return flags;
     }
 }

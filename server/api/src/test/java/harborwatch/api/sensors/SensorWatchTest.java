@@ -2,6 +2,7 @@ package harborwatch.api.sensors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.Observations;
 import harborwatch.model.UntrackedReport;
@@ -222,12 +223,24 @@ public class SensorWatchTest implements Peers {
         return new SensorLedger(10, () -> Instant.ofEpochMilli(nowMs.get()));
     }
 
+    @Test
+    void aNodeThatHasJustStartedSaysSoWhereAnEarlierReleaseDoesNotLook() {
+        var in = new ByteReader(sensors.report()).expectVersion("the report", 1);
+
+        assertThat(List.of(in.getCount(), in.getCount()))
+                .as("tallies and estimates")
+                .containsOnly(0);
+        assertThat(in.getByte()).as("whether sensors were left out").isZero();
+        assertThat(in.getByte()).isNotZero();
+    }
+
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         var report = new ByteWriter().putByte(1);
         (node == 2 ? ofNode2 : ledger()).write(report);
         return reachable.contains(node)
                 ? CompletableFuture.completedFuture(report.putVarint(0)
+                        .putByte(0)
                         .putByte(node == 2 ? flagsOfNode2 : 0)
                         .view())
                 : CompletableFuture.failedFuture(new IOException("the link is down"));
