@@ -93,7 +93,7 @@ class CasualtyRecordsTest {
 
     @Test
     void oneSensorsFloodOfCallsNeitherHoldsUpNorPushesOutAnothersCasualty() {
-        outlastsAFlood(callOn(7, "dsc"), _ -> "broken");
+        outlastsAFlood(callOn(7, "dsc"), 110, _ -> "broken");
     }
 
     @ParameterizedTest
@@ -103,10 +103,10 @@ class CasualtyRecordsTest {
         call.track = 7;
         call.sensor = "broken-0";
         call.acknowledged = new Alert.Mark("north-desk", now);
-        outlastsAFlood(call.toAlert(), track -> "broken-" + track % sensors);
+        outlastsAFlood(call.toAlert(), 400, track -> "broken-" + track % sensors);
     }
 
-    private void outlastsAFlood(Alert real, LongFunction<String> sensorOf) {
+    private void outlastsAFlood(Alert real, int callsARound, LongFunction<String> sensorOf) {
         disks = new FakeDisks(registry, 3, 1 << 15);
         var calls = new ArrayList<Alert>(List.of(real));
         var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
@@ -114,7 +114,7 @@ class CasualtyRecordsTest {
         for (int minute = 0; minute < 120; minute += 5, now += 5 * MINUTE) {
             report("radar", minute, 7, false);
             on(1).copy(calls, true, source, now, REACH);
-            for (int more = 0; more < 110; more++) {
+            for (int more = 0; more < callsARound; more++) {
                 long track = 100L + calls.size();
                 calls.add(callOn(track, sensorOf.apply(track)));
                 // Long names make the flood fill its room.
