@@ -161,6 +161,29 @@ final class ContactTest {
         assertThat(nodes).allMatch(node -> node.contact.isCurrent());
     }
 
+    /** Those of 0.14.0 run at the same level, and do not know the question. The leader is one of them, the new node, or none. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 0})
+    void besideReplicasThatGiveNoLeaseANodeServesAndStillStopsBeforeARevocationIsConfirmed(int leading) {
+        start(3);
+        leader = leading;
+        List.of(node(1), node(2))
+                .forEach(old -> old.peers.respond(
+                        Lane.HEARTBEAT.channel("tokens-version"),
+                        (_, _) -> CompletableFuture.failedFuture(new IOException("not ready for it"))));
+        for (int beat = 0; beat < 100; beat++) {
+            pass(Gossip.BEAT_EVERY_MS);
+            assertThat(node(3).contact.isCurrent()).isTrue();
+        }
+
+        leader = 1;
+        reaches = (from, to) -> from != 3 || to == 3;
+        for (var revoked = revokeOn(1); !revoked.isDone(); ) {
+            pass(Gossip.BEAT_EVERY_MS);
+        }
+        assertThat(node(3).contact.isCurrent()).isFalse();
+    }
+
     @Test
     void revokingDoesNotWaitWhenAllNodesAnswer() {
         start(3);

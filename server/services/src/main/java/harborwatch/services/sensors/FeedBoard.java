@@ -6,11 +6,12 @@ import com.google.common.collect.Sets;
 import harborwatch.control.registry.Registry;
 import harborwatch.services.ApiException;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Every feed's last word. The registry has only their names, so that one is missed also after all nodes have restarted.
@@ -27,7 +28,7 @@ public final class FeedBoard {
     private record Word(FeedHealth health, long heardMs) {}
 
     /** By feed, whether it has come or gone, while the registry says otherwise. */
-    private final Map<String, Boolean> unsaved = new HashMap<>();
+    private final Map<String, Boolean> unsaved = new ConcurrentHashMap<>();
 
     private final Registry registry;
     private final InstantSource clock;
@@ -43,7 +44,7 @@ public final class FeedBoard {
     }
 
     /** From now on it is expected to report. It throws at once if there is no room. */
-    public synchronized CompletableFuture<Void> enrol(String feed, String token) {
+    public CompletableFuture<Void> enrol(String feed, String token) {
         Map<String, String> known = registry.table(TABLE);
         if (!known.getOrDefault(feed, UNKNOWN_TOKEN).equals(UNKNOWN_TOKEN)) {
             return CompletableFuture.allOf();
@@ -61,13 +62,15 @@ public final class FeedBoard {
     }
 
     /** For each node to call regularly, so one call that fails needs no repeat. */
-    public synchronized void save() {
-        if (!unsaved.isEmpty()) {
+    public void save() {
+        Set<String> come = unsavedThat(true);
+        Set<String> gone = unsavedThat(false);
+        if (!come.isEmpty() || !gone.isEmpty()) {
             var _ = registry.update(
                     TABLE,
-                    Maps.toMap(unsavedThat(true), _ -> UNKNOWN_TOKEN),
-                    unsavedThat(false),
-                    unsavedThat(true).stream()
+                    Maps.toMap(come, _ -> UNKNOWN_TOKEN),
+                    gone,
+                    come.stream()
                             .map(feed -> new Registry.Expected(TABLE, feed, null))
                             .toList());
         }
@@ -81,7 +84,7 @@ public final class FeedBoard {
     }
 
     /** A feed with no sources has gone. */
-    public synchronized void hear(FeedHealth health) {
+    public void hear(FeedHealth health) {
         words.put(health.feed(), new Word(health, clock.millis()));
         unsaved.put(health.feed(), !health.sources().isEmpty());
         dropSaved();
@@ -99,17 +102,19 @@ public final class FeedBoard {
                 .toList();
     }
 
-    private synchronized Set<String> expected() {
+    private Set<String> expected() {
         return Sets.difference(Sets.union(registry.table(TABLE).keySet(), unsavedThat(true)), unsavedThat(false))
                 .immutableCopy();
     }
 
     private Set<String> unsavedThat(boolean haveCome) {
-        return Set.copyOf(
-                Maps.filterValues(unsaved, hasCome -> hasCome == haveCome).keySet());
+        return unsaved.entrySet().stream()
+                .filter(feed -> feed.getValue() == haveCome)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
-    private synchronized void dropSaved() {
+    private void dropSaved() {
         unsaved.entrySet()
                 .removeIf(feed -> feed.getValue() == registry.table(TABLE).containsKey(feed.getKey()));
     }
