@@ -1,15 +1,18 @@
-# While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which then counts as live twice
+# While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which the checker then counts as live twice
 
-- State: open
-- Kind: picture
+- State: fixed
+- Kind: tests
 - Found by: `faults shard-lost-unseen` and `faults reboot-all`
-- Test: `ShortfallsTest.noObjectCountsAsLiveTwiceWhileAShardIsStopped`
+- Test: `ShortfallsTest.noObjectCountsAsLiveTwiceWhileAShardIsStopped`, `SampleTest`
 
-A shard with no majority publishes nothing, so its tracks stay live, and a reader draws each on by its last course. Ships turn meanwhile. Once one ship's track lies on another ship, whose own track has gone astray,
-the checker counts a double. Each ship still has just one track, and a view marks both as stale.
+**How it showed.** A shard with no majority publishes nothing, so its tracks stay live, and a reader draws each on by its last course. Ships turn meanwhile. Once one ship's track lay on another ship, whose own track had gone astray,
+the checker counted a double, though each ship had just one track. That was 143 of the 152 doubles of two runs, and a report listed only the five longest, so the true ones were hidden.
 
-A replay of `shard-lost-unseen` with 10,000 objects had 17 long doubles, and 15 were such pairs. So were all 247 of three simulated stops of 45 s. The case will fail for as long as this is counted.
+**The cause.** `Sample.doubledSlots` blamed a ship for her unmatched track if any track was matched to her, even another ship's only one.
 
-`reboot-all` has the same cause, since the first 5 s of a silent stream are scored, and so are the seconds from the workers' start to their first reports. In the one that was replayed, those made 9 s of a spell of 11.
+**The fix.** The checker follows the chain: the unmatched track is her only one, another ship's only one lies on her, and so on. If that ends at a ship with no track on her, there are as many tracks as ships, and none is counted.
+If it meets a track of clutter, a departed ship's, or one of a ship that feeds two, the double counts as before. `SampleTest` plants ten such. Misplaced tracks still count as spurious, and their ships as missing.
+`check`, `faults` and `quality` now list every long double.
 
-No tracker can mend it, since only a track's owner can give it a version. The checker could leave out a pair of stale tracks that two different objects have fed. That would make it less strict, so it was not done.
+**What was not done.** Leaving out stale tracks would have hidden a stale track beside a fresh one of the same ship, which is a true double.
+A first trial looked only one ship along the chain, and so excused a picture in which the second ship had a spare track on her.

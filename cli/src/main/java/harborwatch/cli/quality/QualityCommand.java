@@ -47,6 +47,12 @@ public final class QualityCommand implements Callable<Integer> {
     @Option(names = "--cell-level", paramLabel = "N", description = "Of the S2 cells that the trackers share.")
     private int cellLevel = 9;
 
+    @Option(
+            names = "--change-hands",
+            paramLabel = "SECONDS",
+            description = "So often, replace all trackers or move a cell, by turns. 0 is never.")
+    private int changeEveryS;
+
     @Option(names = "--threads", paramLabel = "N", description = "Runs at a time. One of Tessaly takes 1.5 GB.")
     private int threads = 2;
 
@@ -63,10 +69,13 @@ public final class QualityCommand implements Callable<Integer> {
             throw new UserError(
                     "--seeds, --trackers and --threads must be at least 1, --seconds at least 40, and --cell-level from 0 to 16");
         }
+        if (changeEveryS < 0 || (trails && changeEveryS > 0)) {
+            throw new UserError("--change-hands must not be negative, and does not go with --trails");
+        }
         var partitioning = new Partitioning(trackers, cellLevel);
         var table = trails
                 ? QualityTable.measureTrails(scenarios(), partitioning, threads)
-                : QualityTable.measure(scenarios(), partitioning, seconds, threads);
+                : QualityTable.measure(scenarios(), partitioning, seconds, changeEveryS, threads);
         spec.commandLine().getOut().append(table.toString()).flush();
         return table.meetsEveryTarget() ? 0 : 1;
     }

@@ -24,6 +24,10 @@ public final class OfflineRun {
     private final TrackerGroup trackers;
     private long nowMs = START_MS;
     private long observations;
+    private long changeEveryMs = Long.MAX_VALUE;
+    // Of the last report.
+    private int latE7;
+    private int lonE7;
 
     public OfflineRun(Scenario scenario, Partitioning partitioning) {
         this(scenario, partitioning, DoubleOdds.FITTED);
@@ -34,6 +38,15 @@ public final class OfflineRun {
         simulation = new Simulation(scenario, START_MS);
         scorer = new PictureScorer(scenario, START_MS);
         trackers = new TrackerGroup(partitioning, doubleOdds);
+    }
+
+    /**
+     * Has the tracks change hands so often, or never for zero. By turns, all trackers are replaced by ones that know only the
+     * published rows, and the cell of the last report is moved, so that the busiest move most.
+     */
+    public OfflineRun changingHandsEvery(int seconds) {
+        changeEveryMs = seconds == 0 ? Long.MAX_VALUE : seconds * 1000L;
+        return this;
     }
 
     public OfflineRun play(int seconds) {
@@ -53,6 +66,7 @@ public final class OfflineRun {
                 endMs += nowMs - START_MS - Mishap.START_MS;
                 step(onlooker);
             }
+            changeHandsIfDue();
             simulation.advanceTo(nowMs, this::admit, truths.andThen(scorer::sample));
             step(onlooker);
         }
@@ -73,6 +87,18 @@ public final class OfflineRun {
                 },
                 _ -> {});
         return this;
+    }
+
+    private void changeHandsIfDue() {
+        long playedMs = nowMs - START_MS;
+        if (playedMs % changeEveryMs != 0) {
+            return;
+        }
+        if (playedMs / changeEveryMs % 2 == 1) {
+            trackers.restartAll(nowMs);
+        } else {
+            trackers.moveCellAt(latE7, lonE7, nowMs);
+        }
     }
 
     private void step(Consumer<Step> onlooker) {
@@ -122,6 +148,8 @@ public final class OfflineRun {
             if (isAdmitted(packet, row)) {
                 trackers.route(packet.rows(), row);
                 observations++;
+                latE7 = packet.rows().latE7[row];
+                lonE7 = packet.rows().lonE7[row];
             }
         }
     }

@@ -11,20 +11,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Every figure of picture quality over several runs: its mean, its worst, and how many runs missed its target. */
+/** Every figure of picture quality over several runs: its mean, its worst, and how many runs missed its target. Each long double is listed. */
 public final class QualityTable {
     private static final double LARGEST_PARTITION_LOSS = 0.3;
     private static final String LINE = "%-46s %9s %9s  %-14s %s";
 
     private final List<List<Figure>> runs;
+    private final List<String> doubles;
 
-    private QualityTable(List<List<Figure>> runs) {
-        this.runs = runs;
+    private record Run(List<Figure> figures, List<String> doubles) {}
+
+    private QualityTable(List<Run> runs) {
+        this.runs = runs.stream().map(Run::figures).toList();
+        doubles = runs.stream().flatMap(run -> run.doubles.stream()).toList();
     }
 
-    public static QualityTable measure(List<Scenario> scenarios, Partitioning partitioning, int seconds, int threads) {
+    /** For {@code changeEveryS}, see {@link OfflineRun#changingHandsEvery}. */
+    public static QualityTable measure(
+            List<Scenario> scenarios, Partitioning partitioning, int seconds, int changeEveryS, int threads) {
         return new QualityTable(scenarios.stream()
-                .gather(Gatherers.mapConcurrent(threads, scenario -> figuresOf(scenario, partitioning, seconds)))
+                .gather(Gatherers.mapConcurrent(
+                        threads, scenario -> play(scenario, partitioning, seconds, changeEveryS)))
                 .toList());
     }
 
@@ -32,7 +39,8 @@ public final class QualityTable {
         return new QualityTable(scenarios.stream()
                 .gather(Gatherers.mapConcurrent(
                         threads,
-                        scenario -> TrailComparison.of(scenario, partitioning).figures()))
+                        scenario -> new Run(
+                                TrailComparison.of(scenario, partitioning).figures(), List.of())))
                 .toList());
     }
 
@@ -46,13 +54,16 @@ public final class QualityTable {
                 + IntStream.range(0, runs.getFirst().size())
                         .mapToObj(index ->
                                 line(runs.stream().map(run -> run.get(index)).toList()) + "\n")
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + String.join("", doubles);
     }
 
-    private static List<Figure> figuresOf(Scenario scenario, Partitioning partitioning, int seconds) {
+    private static Run play(Scenario scenario, Partitioning partitioning, int seconds, int changeEveryS) {
         Score alone =
                 new OfflineRun(scenario, Partitioning.ONE_TRACKER).play(seconds).score();
-        OfflineRun run = new OfflineRun(scenario, partitioning).play(seconds);
+        OfflineRun run = new OfflineRun(scenario, partitioning)
+                .changingHandsEvery(changeEveryS)
+                .play(seconds);
         Score shared = run.score();
         var figures = new ArrayList<>(shared.figures());
         double loss = 100 * (alone.screen().completeness() - shared.screen().completeness());
@@ -72,7 +83,11 @@ public final class QualityTable {
                 run.trackers().trackerNanos() * 1e-3 / run.observations(),
                 false,
                 Double.NaN));
-        return figures;
+        return new Run(
+                figures,
+                shared.longSpells().stream()
+                        .map(spell -> "Live twice with seed %d: %s\n".formatted(scenario.seed(), spell))
+                        .toList());
     }
 
     private static String line(List<Figure> figures) {

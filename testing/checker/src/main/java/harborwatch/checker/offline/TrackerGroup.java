@@ -2,6 +2,7 @@ package harborwatch.checker.offline;
 
 import harborwatch.model.CellMap;
 import harborwatch.model.CellSet;
+import harborwatch.model.Cells;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackTable;
 import harborwatch.simulator.sensor.Packet;
@@ -110,6 +111,12 @@ public final class TrackerGroup {
             revision++;
             members.get(from).tracker.releaseCells(CellSet.of(cell), to, nowMs);
         }
+    }
+
+    /** Gives the base cell around a place to the next tracker. */
+    void moveCellAt(int latE7, int lonE7, long nowMs) {
+        long cell = cells.cellAround(Cells.leafAt(latE7, lonE7));
+        moveCell(cell, (ownerAt(latE7, lonE7) + 1) % members.size(), nowMs);
     }
 
     public List<SensorEstimate> sensorEstimates(int tracker) {

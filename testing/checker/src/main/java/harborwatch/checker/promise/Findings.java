@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The breaches found: a count of each sort, and the first few examples. */
+/** The breaches found: a count of each sort, and the first few examples. Doubles have many causes, so all are listed. */
 public final class Findings {
     private static final int EXAMPLES = 5;
 
@@ -15,7 +15,7 @@ public final class Findings {
     private final Map<Breach, List<String>> examples = new EnumMap<>(Breach.class);
 
     public void add(Breach breach, Supplier<String> evidence) {
-        if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES) {
+        if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES || breach == Breach.SHOWN_TWICE) {
             examples.computeIfAbsent(breach, _ -> new ArrayList<>()).add(evidence.get());
         }
     }

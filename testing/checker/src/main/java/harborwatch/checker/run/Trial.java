@@ -242,8 +242,7 @@ public final class Trial implements AutoCloseable {
     }
 
     private void reportLongDoubles(Score score) {
-        score.spells().stream()
-                .limit(score.spellsOverPromise())
+        score.longSpells()
                 .forEach(spell -> judge.post(
                         judged -> judged.breach(Breach.SHOWN_TWICE, spell.toString(), startMs + spell.startMs())));
     }

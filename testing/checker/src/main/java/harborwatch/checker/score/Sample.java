@@ -74,14 +74,18 @@ final class Sample {
 
     /**
      * The objects shown twice: those that firmly own two live tracks, and those that have a matched track and are to
-     * blame for an unmatched one.
+     * blame for an unmatched one, unless the tracks are only misplaced.
      */
     BitSet doubledSlots() {
         var doubled = new BitSet();
         surplus.clear();
         var firmlyOwned = new BitSet();
+        int[] tracksFed = new int[bySlot.length];
         for (Shown one : shown) {
             SeenTrack.Owner owner = one.track().owner();
+            if (truth.isPresent(owner.object())) {
+                tracksFed[truth.slotOf(owner.object())]++;
+            }
             if (owner.firm() && truth.isPresent(owner.object())) {
                 int slot = truth.slotOf(owner.object());
                 Shown matched = bySlot[slot];
@@ -95,12 +99,30 @@ final class Sample {
         }
         for (Shown one : unmatched) {
             int slot = blame(one);
-            if (slot != Matching.NONE && bySlot[slot] != null) {
+            if (slot != Matching.NONE && bySlot[slot] != null && !isOnlyMisplaced(one, slot, tracksFed)) {
                 doubled.set(slot);
                 surplus.add(one.track().id);
             }
         }
         return doubled;
+    }
+
+    /**
+     * True if an unmatched track is an object's only one, another's only one lies on that object, and so on to an object
+     * that has none on it. There are then as many tracks as objects, as when those of a stopped shard coast.
+     */
+    private boolean isOnlyMisplaced(Shown stray, int blamedSlot, int[] tracksFed) {
+        if (stray.track().owner().object() != truth.ids()[blamedSlot]) {
+            return false;
+        }
+        for (Shown next = stray; next != null; ) {
+            int feeder = next.track().owner().object();
+            if (!truth.isPresent(feeder) || tracksFed[truth.slotOf(feeder)] > 1) {
+                return false;
+            }
+            next = bySlot[truth.slotOf(feeder)];
+        }
+        return true;
     }
 
     /** Of the tracks behind the last {@link #doubledSlots}, those that are not on the doubled object. */

@@ -122,6 +122,11 @@ public record Score(
         return overPromise(spells);
     }
 
+    /** Those that broke the promise, longest first. */
+    public List<Spell> longSpells() {
+        return spells.subList(0, (int) spellsOverPromise());
+    }
+
     private static long overPromise(List<Spell> spells) {
         return spells.stream().filter(spell -> spell.seconds() > PROMISED_S).count();
     }

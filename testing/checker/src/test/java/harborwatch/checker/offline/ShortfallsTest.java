@@ -64,7 +64,6 @@ class ShortfallsTest {
         assertNoLongDouble("hot-spot-jumps", 2_000);
     }
 
-    @KnownBug("frozen-tracks-count-as-doubles")
     @Test
     void noObjectCountsAsLiveTwiceWhileAShardIsStopped() {
         var run = new OfflineRun(Scenarios.named("tessaly", 4_000).withSeed(21), new Partitioning(2, 9)).play(20);
