@@ -73,6 +73,9 @@ final class Desk {
     int down = -1;
 
     long revision;
+    /** The trackers' node has no memory for more tracks. */
+    boolean isFull;
+
     final Map<Long, NavigableMap<Long, Position>> revisedTrails = new HashMap<>();
     /** By sensor, which is null if it is not known, and place. Null where there is no mask. */
     @Nullable
@@ -188,24 +191,33 @@ final class Desk {
         List<Runnable> arriving = inTransit;
         inTransit = new ArrayList<>();
         arriving.forEach(Runnable::run);
+        deliver();
         for (int number = 0; number < trackers.size(); number++) {
             if (number == down) {
                 continue;
             }
+            Budget budget = Objects.requireNonNullElse(budgets.remove(trackers.get(number)), Budget.of(work));
+            Step step = trackers.get(number).finishStep(nowMs, budget);
+            inTransit.add(watches.step(number, step, trackers.get(number).fleet(), nowMs));
+            publish(number, step);
+        }
+        nowMs += lengthMs;
+    }
+
+    /** Gives the queued reports to their trackers, which take them in their next step. */
+    void deliver() {
+        for (int number = 0; number < trackers.size(); number++) {
             var own = new Observations();
             for (int row = 0; row < pending.size(); row++) {
                 if (owners.at(pending.latE7[row], pending.lonE7[row]) == number) {
                     own.add(pending, row);
                 }
             }
-            trackers.get(number).observe(own, nowMs);
-            Budget budget = Objects.requireNonNullElse(budgets.remove(trackers.get(number)), Budget.of(work));
-            Step step = trackers.get(number).finishStep(nowMs, budget);
-            inTransit.add(watches.step(number, step, trackers.get(number).fleet(), nowMs));
-            publish(number, step);
+            if (number != down) {
+                trackers.get(number).observe(own, nowMs);
+            }
         }
         pending.clear();
-        nowMs += lengthMs;
     }
 
     void failOver(long outageMs) {
@@ -417,6 +429,7 @@ final class Desk {
                         return revision;
                     }
                 },
-                () -> ++lastId);
+                () -> ++lastId,
+                (Headroom) (_, _) -> !isFull);
     }
 }

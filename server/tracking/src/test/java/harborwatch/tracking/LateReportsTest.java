@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import harborwatch.tracking.geometry.Position;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,13 +17,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LateReportsTest {
     private static final int CORNER_S = 52;
 
-    private final Desk desk = new Desk();
+    private Desk desk = new Desk();
     private final Random random = new Random(16);
     private DoubleUnaryOperator east = second -> 8 * Math.min(second, CORNER_S);
     private DoubleUnaryOperator north = second -> 8 * Math.max(second - CORNER_S, 0);
@@ -77,6 +79,60 @@ class LateReportsTest {
         assertThat(desk.revisedTrails.values())
                 .singleElement()
                 .satisfies(trail -> assertFollowsTheCourse(trail, 45, 59));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,false", "6,false", "10,false", "2,true", "6,true", "10,true"})
+    void aBacklogIsInTheTrailThoughItsTrackerIsReplacedAtOnce(int everyS, boolean comesAfterALiveFix) {
+        desk.play(0, 41, second -> reportEveryOther(second, true));
+        desk.play(41, 66, _ -> {});
+        desk.play(
+                66,
+                67,
+                second -> IntStream.of(second).filter(_ -> comesAfterALiveFix).forEach(_ -> report(second, true)));
+        IntStream.iterate(42, second -> second < 65, second -> second + everyS).forEach(second -> report(second, true));
+        desk.step();
+        desk.failOver(0);
+        desk.play(68, 75, second -> reportEveryOther(second, true));
+
+        assertThat(desk.revisedTrails.values())
+                .singleElement()
+                .satisfies(trail -> assertFollowsTheCourse(trail, 51, 55));
+    }
+
+    @Test
+    void aBacklogIsInTheTrailThoughItsCellMovesInTheSameStep() {
+        int[] owner = {0};
+        desk = new Desk(391_000_000, 232_000_000, 2, (_, _) -> owner[0]);
+        desk.play(0, 41, second -> reportEveryOther(second, true));
+        desk.play(41, 66, _ -> {});
+        IntStream.of(42, 48, 54, 60).forEach(second -> report(second, true));
+        desk.deliver();
+        owner[0] = 1;
+        desk.moveAll(0, 1);
+        desk.play(66, 75, second -> reportEveryOther(second, true));
+
+        assertThat(desk.revisedTrails.values())
+                .singleElement()
+                .satisfies(trail -> assertFollowsTheCourse(trail, 45, 55));
+    }
+
+    @KnownBug("nameless-backlog-lost-in-takeover")
+    @Test
+    void soAreAFewLatePlotsThatFitNoTrack() {
+        sendAFewLatePlots();
+        desk.failOver(0);
+        desk.play(66, 75, _ -> {});
+
+        assertThat(desk.revisedTrails).hasSize(1);
+    }
+
+    @Test
+    void withNoTakeoverThoseGetATrail() {
+        sendAFewLatePlots();
+        desk.play(66, 75, _ -> {});
+
+        assertThat(desk.revisedTrails).hasSize(1);
     }
 
     @Test
@@ -150,6 +206,12 @@ class LateReportsTest {
             }
             desk.step();
         }
+    }
+
+    private void sendAFewLatePlots() {
+        desk.play(0, 66, second -> desk.report("feed", 50_000, 0));
+        IntStream.of(42, 44, 46, 48, 50).forEach(second -> report(second, false));
+        desk.step();
     }
 
     private void reportEveryOther(int second, boolean named) {

@@ -31,6 +31,8 @@ import java.util.Queue;
  * <ul>
  *   <li>A report that is behind its track goes into the track's {@link Trail}. Once enough has gone in, the trail is
  *       refiltered, the waypoints that moved are published, and the present is corrected if the trail knows better.
+ *   <li>A trail is in no row. So waypoints that fill a gap are published in the step that confirms their reports, and a
+ *       takeover can lose only a correction of points that users have.
  *   <li>A track whose newest report is late is <i>behind</i>. It does not become live until it has caught up.
  *   <li>Late reports that fit no track make one that is behind. It is merged into the track of which it is a piece,
  *       or else gets a trail of its own.
@@ -61,6 +63,7 @@ public final class LateReports {
     private final Continuations continuations;
     private final Smoother smoother = new Smoother();
     private final List<Track> due = new ArrayList<>();
+    private final List<Track> withGapsFilled = new ArrayList<>();
     /** The trails that wait for a lull. Their tracks can rest meanwhile. */
     private final Queue<Waiting> waiting = new ArrayDeque<>();
 
@@ -102,15 +105,21 @@ public final class LateReports {
                 .spread(error.ee * doubt, error.en * doubt, error.nn * doubt)
                 .widenAlong(thought.u, thought.v, report.timeVariance);
         double gain = (thought.xx + thought.yy) * (place.ee + place.nn) / (4 * place.determinant());
-        tracks.trails.add(track, report.timeMs, thought, place, Float.isNaN(report.altM) ? track.altM() : report.altM);
-        note(track, contest.evidence, gain);
+        float altM = Float.isNaN(report.altM) ? track.altM() : report.altM;
+        boolean isInAGap = tracks.trails.add(track, report.timeMs, thought, place, altM);
+        note(track, contest.evidence, gain, isInAGap);
     }
 
     /** Call it for each report that has started a track or updated its filter. */
     public void noteAtHead(Track track, Report report, double evidence) {
         track.isBehind = report.isLate() && (track.isBehind || report.timeMs >= track.timeMs);
         if (report.isLate()) {
-            note(track, evidence, Trails.GAIN_IN_LULL);
+            Trail trail = track.trail;
+            note(
+                    track,
+                    evidence,
+                    Trails.GAIN_IN_LULL,
+                    trail != null && trail.size() > 0 && !trail.isPublished(trail.size() - 1));
         }
     }
 
@@ -121,7 +130,28 @@ public final class LateReports {
         }
     }
 
-    /** Call it once a step, after the reports.  */
+    /** Call it once a step, after the reports. It is a part of their work, so no budget puts it off. */
+    public void fillGaps() {
+        // A merge adds its survivor to the list.
+        for (int i = 0; i < withGapsFilled.size(); i++) {
+            Track track = withGapsFilled.get(i);
+            track.backlog.fillsAGap = false;
+            if (track.wasEverLive || track.hasIdentity()) {
+                refilterIfAwaited(track);
+            }
+        }
+        withGapsFilled.clear();
+    }
+
+    /** Call it before cells are given up. Their trails do not go with them. */
+    public void settle() {
+        while (!waiting.isEmpty()) {
+            refilterIfAwaited(waiting.remove().track);
+        }
+        fillGaps();
+    }
+
+    /** Call it once a step, after {@link #fillGaps}. */
     public void refilter(Allowance allowance) {
         for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
             refilterIfOwed(due.get(i));
@@ -131,11 +161,21 @@ public final class LateReports {
             Track track = waiting.remove().track;
             if (awaitsRefilter(track) && clock.awakeMs() <= track.backlog.lateAwakeMs + LULL_MS) {
                 waiting.add(new Waiting(track, clock.awakeMs() + LULL_MS));
-            } else if (awaitsRefilter(track)) {
-                tracks.meter.add(Meter.REFILTER);
-                refilterIfOwed(track);
+            } else {
+                refilterIfAwaited(track);
             }
         }
+    }
+
+    private void refilterIfAwaited(Track track) {
+        if (awaitsRefilter(track)) {
+            tracks.meter.add(Meter.REFILTER);
+            refilterIfOwed(track);
+        }
+    }
+
+    private static boolean isProven(Track track) {
+        return track.backlog.lateEvidence >= Score.TO_SHOW;
     }
 
     private void refilterIfOwed(Track track) {
@@ -146,8 +186,12 @@ public final class LateReports {
         }
     }
 
-    private void note(Track track, double evidence, double gain) {
+    private void note(Track track, double evidence, double gain, boolean fillsAGap) {
         track.backlog.lateAwakeMs = clock.awakeMs();
+        if (fillsAGap && !track.backlog.fillsAGap) {
+            track.backlog.fillsAGap = true;
+            withGapsFilled.add(track);
+        }
         boolean wasWaiting = awaitsRefilter(track);
         track.backlog.trailGain += (float) gain;
         if (!wasWaiting && awaitsRefilter(track)) {
@@ -171,13 +215,13 @@ public final class LateReports {
             correctPresent(track, smoother.state(trail.size()));
             tracks.index.followTrail(track);
         }
-        boolean proven = track.backlog.lateEvidence >= Score.TO_SHOW;
+        boolean proven = isProven(track);
         Track whole = proven && !track.wasEverLive && trail != null ? continuations.find(track, trail) : null;
         if (whole != null) {
             changes.merge(track, whole);
             Track survivor = tracks.holds(track) ? track : whole;
             survivor.backlog.lateEvidence = track.backlog.lateEvidence;
-            note(survivor, 0, GAIN_AT_ONCE);
+            note(survivor, 0, GAIN_AT_ONCE, true);
         } else if (!track.isSuppressed()
                 && !track.isMasked()
                 && (track.wasEverLive || (track.hasIdentity() ? tracks.holders.namesake(track) == null : proven))) {

@@ -49,8 +49,13 @@ final class Capacity {
         }
     }
 
+    boolean isFull() {
+        return ownedWhenFull != NOT_FULL;
+    }
+
+    /** Distress is always taken. {@code DistressShares} bounds the tracks that it starts. */
     boolean takes(Observations rows, int row) {
-        if (ownedWhenFull == NOT_FULL
+        if (!isFull()
                 || DistressLane.isDistress(rows, row)
                 || Condition.cancels(rows.condition[row])
                 || rows.sensor[row].startsWith(Correction.SENSOR_PREFIX)) {

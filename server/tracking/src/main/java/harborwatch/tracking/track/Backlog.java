@@ -8,6 +8,9 @@ public final class Backlog {
     /** How much they have added to its trail since that was refiltered. */
     public float trailGain;
 
+    /** They have added waypoints that users lack, which this step must publish. */
+    public boolean fillsAGap;
+
     /** What they say for its object having been there, as log odds. */
     public float lateEvidence;
 }
