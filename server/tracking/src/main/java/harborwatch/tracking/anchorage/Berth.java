@@ -5,7 +5,9 @@ import static harborwatch.tracking.geometry.Numbers.square;
 import harborwatch.tracking.geometry.Measurement;
 import harborwatch.tracking.geometry.Numbers;
 import harborwatch.tracking.track.Track;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A place in a {@link CrowdedArea} where a ship may lie, and what a round through the kept scans says of it. */
 final class Berth {
@@ -53,8 +55,8 @@ final class Berth {
     boolean disturbed;
 
     int column = Track.NONE;
-    /** How many ships' transponders say that they lie here. */
-    int names;
+    /** The ships whose transponders say that they lie here. */
+    final List<Enrolment> claimants = new ArrayList<>(0);
 
     private long arrivedMs = Long.MIN_VALUE;
     private long leftMs = Long.MAX_VALUE;
@@ -83,6 +85,10 @@ final class Berth {
 
     boolean isOccupiedAt(long timeMs) {
         return state == State.HELD && timeMs >= arrivedMs && timeMs <= leftMs;
+    }
+
+    boolean isClaimedBeside(Enrolment one) {
+        return claimants.size() > 1 && claimants.stream().anyMatch(other -> other != one && !other.isDisputed);
     }
 
     boolean isOccupied() {

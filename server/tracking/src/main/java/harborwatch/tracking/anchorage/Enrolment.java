@@ -7,6 +7,7 @@ import harborwatch.tracking.sensor.Report;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Mooring;
 import harborwatch.tracking.track.Track;
+import harborwatch.tracking.track.Transponder;
 import org.jspecify.annotations.Nullable;
 
 /** What the {@link Census} knows of one track in a crowded area. Times in {@code AwakeMs} are when each was last so. */
@@ -31,6 +32,15 @@ final class Enrolment extends Mooring {
     @Nullable
     Berth reportedBerth;
 
+    /** A round may drop a berth that the next finds again, so a fix outlasts its berth until then. */
+    long claimEndsAwakeMs = Long.MAX_VALUE;
+
+    /** In any round since that fix. */
+    boolean wasRafted;
+
+    /** Another ship's fixes name that berth too, and nothing bears this one's word out. */
+    boolean isDisputed;
+
     /** The berth that it was last put on. */
     @Nullable
     Berth berth;
@@ -53,7 +63,7 @@ final class Enrolment extends Mooring {
         track.mooring = mooring;
         area.moorings.add(mooring);
         Course last = track.transponder.fix;
-        if (last != null) {
+        if (last != null && track.isOnScreen() && !track.transponder.wasMissed) {
             mooring.hear(last, true, track.transponder.reachM);
         }
         return mooring;
@@ -68,11 +78,18 @@ final class Enrolment extends Mooring {
     }
 
     @Override
+    public boolean sharesABerthWith(@Nullable Mooring other) {
+        return reportedBerth != null && other instanceof Enrolment that && that.reportedBerth == reportedBerth;
+    }
+
+    @Override
     public void hear(Report report) {
         hear(Course.of(report, track), report.hasVelocity(), report.reachM());
     }
 
     private void hear(Course last, boolean hasVelocity, double reachM) {
+        hasLeftItsBerth = wasRafted = false;
+        claimEndsAwakeMs = Long.MAX_VALUE;
         boolean atRest = hasVelocity && last.speedMps() < Tuning.AT_REST_MPS;
         movingFixMs = hasVelocity && !atRest ? last.timeMs() : Long.MIN_VALUE;
         if (!atRest || reachM > SHARP_REACH_M) {
@@ -81,6 +98,13 @@ final class Enrolment extends Mooring {
             stillFixMs = last.timeMs();
             fix.set(last.latE7(), last.lonE7());
         }
+    }
+
+    /** True if two fixes of each have put both ships here, by turns. */
+    boolean liesAlongside(Enrolment other) {
+        Transponder own = track.transponder;
+        Transponder others = other.track.transponder;
+        return other != this && own.movesAsSaid && others.movesAsSaid && own.isHeardInTurnWith(others);
     }
 
     void markSpare(long awakeMs) {

@@ -35,6 +35,9 @@ public final class Height {
     /** Sensors take the top or the middle of a craft, and round what they measure. */
     private static final double MARGIN_M = 10;
 
+    /** A sensor that still sees what a craft is, or how high, says so again within this time. */
+    public static final long RENEWED_MS = 6_000;
+
     /** Where every vessel is. */
     public static final Height SURFACE = new Height().set(0, 0, 0, 0, 1);
 
@@ -104,6 +107,11 @@ public final class Height {
 
     public boolean hasSourceOf(Height other) {
         return source == other.source;
+    }
+
+    /** False if it rests on plots alone, and none has come lately. They may have been a neighbour's. */
+    public boolean isRenewedAt(long atMs) {
+        return isCraftsOwn() || atMs - timeMs < RENEWED_MS;
     }
 
     /** False if either is unknown. */

@@ -11,6 +11,8 @@ import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Detections.Overlap;
 import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
+import harborwatch.tracking.evidence.Score;
+import harborwatch.tracking.existence.Headcount.Count;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.pairs.Room;
@@ -72,6 +74,7 @@ final class Distinctness {
     private final AwakeClock clock;
     private final Pair pair;
     private final Room room;
+    private final Headcount headcount;
     private final StationKeeping stationKeeping;
 
     Distinctness(Tracks tracks) {
@@ -79,34 +82,53 @@ final class Distinctness {
         clock = tracks.clock;
         pair = new Pair(tracks);
         room = new Room(tracks);
+        headcount = new Headcount(tracks);
         stationKeeping = new StationKeeping(tracks);
     }
 
     /** Doubts a live track, or those of its neighbours that are weaker. Returns true if it has found any such pair. */
     boolean review(Track track, List<Track> near) {
+        boolean hasFound = false;
+        for (Track other : near) {
+            Count count = headcount.of(track, other);
+            hasFound |= count == Count.TWO_FOR_NOW || (count == Count.ONE && doubtSpare(track, other));
+        }
         if (track.isMoored() || track.isBeacon()) {
-            return false;
+            return hasFound;
         }
         if (staysInDoubt(track)) {
             doubt(track, 0);
-            return false;
+            return hasFound;
         }
         double reachM = farReachM(track);
         List<Track> around = reachM > 0 ? tracks.vicinity.of(track, reachM) : near;
-        boolean hasFound = false;
         for (Track other : around) {
-            Track weaker = mayBeOne(track, other) ? weakerOf(track, other) : null;
-            if (weaker != null && weaker.isGhost()) {
-                // Its own shard has no cause to look while it is at ease.
-                weaker = weaker.isAtEase ? track : null;
-            }
-            if (weaker != null && (weaker == track || !track.isUnconfirmed)) {
-                doubt(weaker, dozeMs(track));
-                tracks.timers.alert(weaker);
-                hasFound = true;
-            }
+            hasFound |= mayBeOne(track, other) && doubtWeaker(weakerOf(track, other), track);
         }
         return hasFound;
+    }
+
+    private boolean doubtSpare(Track track, Track other) {
+        Track spare = headcount.spareOf(track, other);
+        if (!spare.isGhost() && Headcount.hasGivenWay(spare, spare == track ? other : track)) {
+            // Else the old name would go on winning the newcomer's plots.
+            Score.discredit(spare);
+        }
+        return doubtWeaker(spare, track);
+    }
+
+    /** Of the track under review and a neighbour. Returns false if neither is to be doubted here. */
+    private boolean doubtWeaker(@Nullable Track weaker, Track track) {
+        if (weaker != null && weaker.isGhost()) {
+            // Its own shard has no cause to look while it is at ease.
+            weaker = weaker.isAtEase ? track : null;
+        }
+        if (weaker == null || (weaker != track && track.isUnconfirmed)) {
+            return false;
+        }
+        doubt(weaker, dozeMs(track));
+        tracks.timers.alert(weaker);
+        return true;
     }
 
     /** Only a report lifts the doubt of a track that may have been left behind, however far the two drift apart. */

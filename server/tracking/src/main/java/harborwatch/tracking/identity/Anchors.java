@@ -19,6 +19,7 @@ import harborwatch.tracking.track.Track;
  */
 public final class Anchors {
     private static final int MISSES_TO_FADE = 2;
+    private static final int MISSES_TO_HAVE_GONE = 6;
     private static final double CLEAR_M = 160;
     private static final double LEAVING_MPS = 20;
     private static final double LONGEST_LEAVING_S = 30;
@@ -37,6 +38,9 @@ public final class Anchors {
 
     /** Call it before each review of one of our tracks. */
     public void review(Track track) {
+        if ((track.mooring != null && track.mooring.hasLeftItsBerth) || isGivenUp(track)) {
+            noteMissed(track);
+        }
         Course fix = track.missesInARow < MISSES_TO_FADE ? null : track.transponder.fix;
         if (fix == null || !track.isLive() || fix.speedMps() > Tuning.AT_REST_MPS) {
             return;
@@ -44,6 +48,9 @@ public final class Anchors {
         // A neighbour that has since sailed on may have been the ship itself.
         track.transponder.isHemmedIn =
                 (track.transponder.isHemmedIn && track.missesInARow > MISSES_TO_FADE) || hasNeighbour(track);
+        if (track.missesInARow >= MISSES_TO_HAVE_GONE && !track.transponder.isHemmedIn) {
+            noteMissed(track);
+        }
         if (!Identities.restsOnTime(track, tracks.clock.nowMs())) {
             return;
         }
@@ -56,6 +63,20 @@ public final class Anchors {
             tracks.tallies.clear(track);
             tracks.index.follow(track);
             changes.touch(track);
+        }
+    }
+
+    /** A named ship's track waits long after scans have lost her, and gets no row meanwhile. */
+    private static boolean isGivenUp(Track ship) {
+        return ship.hasIdentity() && !ship.isOnScreen() && !ship.isSuppressed() && Score.isHopeless(ship);
+    }
+
+    /** It goes in a row at once, with her score. Else a new tracker would take her last fix at its word, and give her hope again. */
+    private void noteMissed(Track ship) {
+        if (!ship.transponder.wasMissed) {
+            ship.transponder.wasMissed = true;
+            ship.trackerStateIsDue();
+            changes.touch(ship);
         }
     }
 

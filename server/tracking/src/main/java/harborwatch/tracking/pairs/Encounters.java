@@ -165,6 +165,9 @@ public final class Encounters {
         if (!other.isLive() || (other.hasIdentity() && !mayPassForOne(named, other))) {
             return null;
         }
+        if (!other.hasIdentity() && liesWithinItsFixes(named, other)) {
+            return null;
+        }
         if (!other.hasIdentity() && !hasNoEcho(named)) {
             return hasFaded(named) && hadAnEchoEach(named, other) ? proven(other, Proof.HAD_AN_ECHO) : null;
         }
@@ -207,6 +210,15 @@ public final class Encounters {
 
         double closedM = known.firstM() - gapM(named, other, lastKnownMs(named, other));
         return closedM > APART_M + ERRORS * other.errM ? proven(other, Proof.TWO) : known;
+    }
+
+    /** Rough fixes may have named the wrong one of two echoes. The other is then her own, and no neighbour. */
+    public static boolean liesWithinItsFixes(Track named, Track other) {
+        Course fix = named.transponder.fix;
+        return fix != null
+                && !flies(named)
+                && !Identities.hasSharpFixes(named)
+                && fix.distanceTo(other) < named.transponder.reachM;
     }
 
     private static Acquaintance proven(Track other, Proof proof) {

@@ -28,6 +28,7 @@ public final class TransponderNotes implements StatePiece {
     private static final int PARTED = 1 << 8;
     private static final int LED_AWAY = 1 << 9;
     private static final int IS_TROUBLED = 1 << 10;
+    private static final int WAS_MISSED = 1 << 11;
 
     @Override
     public void write(Track track, ByteWriter out) {
@@ -48,6 +49,7 @@ public final class TransponderNotes implements StatePiece {
                 | (own.isShared ? SHARED : 0)
                 | (own.isParted ? PARTED : 0)
                 | (own.wasLedAway ? LED_AWAY : 0)
+                | (own.wasMissed ? WAS_MISSED : 0)
                 | (isTroubled ? IS_TROUBLED : 0));
         last.write(Course.NOWHERE, out);
         out.putSignedVarint(own.heardMs - last.timeMs()).putSignedVarint(last.timeMs() - own.firstMs);
@@ -80,6 +82,7 @@ public final class TransponderNotes implements StatePiece {
         own.isShared = (flags & SHARED) != 0;
         own.isParted = (flags & PARTED) != 0;
         own.wasLedAway = (flags & LED_AWAY) != 0;
+        own.wasMissed = (flags & WAS_MISSED) != 0;
         if (isKept && (flags & CLAIMED) == 0) {
             readFixes(own, flags, in);
         }

@@ -61,6 +61,9 @@ public final class Transponder {
 
     /** Its ship lies so near another that, with its own echo faded, it would live on that one's plots. */
     public boolean isHemmedIn;
+    /** Since its last fix, scans have found its place empty. What lies there now may be another ship. */
+    public boolean wasMissed;
+
     /** The track that it last gave way to, or zero if that is not known here, and when that one was last in view. */
     public long rivalId;
 
@@ -123,7 +126,7 @@ public final class Transponder {
         heardMs = newest.timeMs();
         spokeMs = Math.max(spokeMs, heardMs);
         fix = newest;
-        isParted = wasLedAway = false;
+        isParted = wasLedAway = wasMissed = false;
         route.add(newest);
     }
 
@@ -148,6 +151,16 @@ public final class Transponder {
         return timeMs - heardMs > DUE_INTERVALS * 1_000 * dueS + ECHO_MS;
     }
 
+    /** True if it has not been heard since another began. */
+    public boolean isSilentSince(Transponder newcomer) {
+        return heardMs < newcomer.firstMs;
+    }
+
+    /** Only this shows two craft at one place. Else one may have left before the other came, or rest on one rough fix. */
+    public boolean isHeardInTurnWith(Transponder other) {
+        return intervalS > 0 && other.intervalS > 0 && !isSilentSince(other) && !other.isSilentSince(this);
+    }
+
     /** Goes on from what the same transponder has said on another track, more lately. */
     public void carryOn(Transponder other) {
         if (fix == null) {
@@ -162,6 +175,7 @@ public final class Transponder {
         spokeMs = Math.max(spokeMs, other.spokeMs);
 
         fix = other.fix;
+        wasMissed = other.wasMissed;
         receivers = other.receivers;
         isShared |= other.isShared;
         stuckMs = other.stuckMs;
