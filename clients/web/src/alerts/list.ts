@@ -5,10 +5,14 @@ export const PRIORITIES: Alert['priority'][] = ['emergency', 'alarm', 'warning',
 /** 0 while it waits for an officer, 1 once it is acknowledged, and 2 while it is shelved. */
 const stageOf = ({ acknowledged, shelved }: Alert) => (acknowledged ? 1 : shelved ? 2 : 0);
 
-/** The lowest is the gravest. A call comes before what a rule of the same priority has raised. */
-export const rankOf = ({ priority, on }: Alert) => 2 * PRIORITIES.indexOf(priority) + Number(on !== 'distress');
-
 export const mayBeCall = ({ on, priority }: Alert) => on === 'distress' && priority !== 'caution';
+
+/** A PAN-PAN, or a text that tells of trouble. */
+export const isUrgency = (alert: Alert) => mayBeCall(alert) && alert.priority !== 'emergency';
+
+/** The lowest is the gravest. A call comes before what a rule of the same priority has raised, and before any alarm. */
+export const rankOf = (alert: Alert) =>
+  2 * PRIORITIES.indexOf(isUrgency(alert) ? 'alarm' : alert.priority) + Number(alert.on !== 'distress');
 
 /** The first so many of each stage, so that none crowds out another, and all that may be calls for help. */
 export function shortlist(alerts: Alert[], most: number): Alert[] {

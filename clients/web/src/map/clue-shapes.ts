@@ -1,16 +1,15 @@
 import type { Feature, FeatureCollection, Geometry } from 'geojson';
 import type { ExpressionSpecification, LayerSpecification } from 'maplibre-gl';
+import type { Ring } from '../alerts/rings';
 import { fixesOf, halfWidthDeg, newestOfEach, REACH_M, type Bearing } from '../geo/bearings';
 import type { LonLat } from '../geo/mercator';
 import { placeFrom } from '../geo/range';
 import { bearingText, durationText, positionText } from '../geo/units';
 import { titleOf } from '../picture/track';
-import type { Alert } from '../server/shapes';
 import type { LastKnown } from '../state/clues';
 import { PALETTES, type PaletteName } from './palette';
 
 const FADING_MS = 120_000;
-const LONGEST_LABEL = 40;
 const STEPS = [0, 0.25, 0.5, 0.75, 1];
 
 type Colour = string | ExpressionSpecification;
@@ -59,16 +58,11 @@ export const lastKnownShapes = (all: LastKnown[], nowMs: number) =>
     }),
   );
 
-/** The calls that have no track to show where they are, and the position that the officer has searched for. */
-export function callShapes(alerts: Alert[], sought?: LonLat): FeatureCollection {
-  const calls = alerts.flatMap((alert) => {
-    const { on, track, active, lost, lon, lat } = alert;
-    if (on !== 'distress' || lon === undefined || lat === undefined || !(lost ?? (active && !track))) return [];
-    const words = alert.text?.slice(0, LONGEST_LABEL) ?? alert.name ?? alert.identity ?? '';
-    const name = `${alert.emergency?.replaceAll('_', ' ').toUpperCase() ?? ''} ${words}`.trim();
-    const isGrave = alert.priority !== 'caution';
-    return feature({ type: 'Point', coordinates: [lon, lat] }, { radiusPx: 7, name, isGrave });
-  });
+/** The places of calls, and the position that the officer has searched for. */
+export function callShapes(rings: Ring[], sought?: LonLat): FeatureCollection {
+  const calls = rings.map(({ place, ...rest }) =>
+    feature({ type: 'Point', coordinates: place }, { radiusPx: 7, ...rest }),
+  );
   return collection(sought ? [...calls, ring(sought, 4, positionText(sought))] : calls);
 }
 

@@ -1,12 +1,14 @@
 /** Joins the page's state to the map. */
 import { computed, effect, untracked } from '@preact/signals';
 import type { FeatureCollection } from 'geojson';
+import { ringsAt, ringsNow } from '../alerts/rings';
 import type { Bbox, LonLat } from '../geo/mercator';
 import type { Overloaded } from '../picture/frames';
 import { alerts } from '../state/alerts';
 import { callDraft, draftCallAt } from '../state/calls';
 import { bearings, lastKnown, onBearings } from '../state/clues';
 import { engine } from '../state/engine';
+import { pastAlerts } from '../state/past-alerts';
 import { cells, formerRecord, mapSetting, record } from '../state/remote';
 import { measurement } from '../state/ruler';
 import { sectors } from '../state/sectors';
@@ -94,9 +96,11 @@ function showBase(chart: Chart, follow: Follow): void {
   follow(() => chart.setData('bearings', bearingShapes(bearings.value, onBearings.value, nowMs())));
   follow(() => chart.setData('last-known', lastKnownShapes(lastKnown.value, nowMs())));
   // As text, so that the base map is drawn again only when the areas differ.
-  const calls = computed(() =>
-    JSON.stringify(callShapes(store.page.value === 'live' ? alerts.value : [], store.soughtPlace.value)),
-  );
+  const rings = () =>
+    store.page.value === 'live'
+      ? ringsNow(alerts.value)
+      : ringsAt(pastAlerts.value.reply?.alerts ?? [], store.playheadMs.value);
+  const calls = computed(() => JSON.stringify(callShapes(rings(), store.soughtPlace.value)));
   follow(() => chart.setData('calls', JSON.parse(calls.value) as FeatureCollection));
   const stale = computed(() => JSON.stringify(store.page.value === 'playback' ? [] : store.status.value.staleAreas));
   follow(() => chart.setData('stale', staleShapes(JSON.parse(stale.value) as LonLat[][])));

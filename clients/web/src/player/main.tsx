@@ -2,7 +2,7 @@
 import { signal, useSignalEffect } from '@preact/signals';
 import { render } from 'preact';
 import type { Bbox } from '../geo/mercator';
-import { clockText, dateText, durationText } from '../geo/units';
+import { clockText, dateText, durationText, positionText } from '../geo/units';
 import { titleOf } from '../picture/track';
 import { addPage } from '../playback/history';
 import { Recording } from '../playback/recording';
@@ -83,10 +83,15 @@ function subjectOf({ alert = '', track = '' }: Pick<Action, 'alert' | 'track'>) 
   return subjects.get(alert) ?? { kind: 'track', subject: titleOf({ id: track, identity, name }), track };
 }
 
+function raisedText({ lon, lat, text }: Alert): string {
+  const raised = lon === undefined || lat === undefined ? 'raised' : `raised at ${positionText([lon, lat])}`;
+  return text ? `${raised}: ${text}` : raised;
+}
+
 const events = [
   ...alerts.map((alert) => ({
     time: alert.raised,
-    text: alert.text ? `raised: ${alert.text}` : 'raised',
+    text: raisedText(alert),
     ...subjectOf(alert),
   })),
   ...actions.map((action) => ({ time: action.time, text: actionText(action), ...subjectOf(action) })),
@@ -132,7 +137,7 @@ function Transport() {
 render(
   <>
     <style>{style}</style>
-    <Plot recording={recording} area={about.bbox} timeMs={timeMs} />
+    <Plot recording={recording} alerts={alerts} area={about.bbox} timeMs={timeMs} />
     <aside>
       <h1>
         {dateText(about.from)} to {dateText(about.to)}

@@ -1,9 +1,11 @@
 /** A north-up plot of a recording, with no chart. The wheel zooms, a drag moves it, and a click selects a track. */
 import { signal, useSignal, type ReadonlySignal } from '@preact/signals';
+import { ringsAt } from '../alerts/rings';
 import { latOf, lonOf, shortWay, unitsPerMetre, widthDeg, xOf, yOf, type Bbox } from '../geo/mercator';
 import { bearingText, countOf, positionText, rangeText, speedText } from '../geo/units';
 import { courseDeg, speedMps, titleOf } from '../picture/track';
 import type { Recording } from '../playback/recording';
+import type { Alert } from '../server/shapes';
 
 /** Of the square in the middle of the window, in the drawing's units. */
 const SIDE = 800;
@@ -13,10 +15,12 @@ export const selected = signal('');
 
 export function Plot({
   recording,
+  alerts,
   area,
   timeMs,
 }: {
   recording: Recording;
+  alerts: Alert[];
   area: Bbox;
   timeMs: ReadonlySignal<number>;
 }) {
@@ -53,6 +57,12 @@ export function Plot({
             .map(([lon, lat]) => place(xOf(lon), yOf(lat)))
             .join(' ')}
         />
+        {ringsAt(alerts, now).map(({ place: [lon, lat], name, isGrave }) => (
+          <g class={isGrave ? 'call distress' : 'call'} transform={`translate(${place(xOf(lon), yOf(lat)).join()})`}>
+            <circle r={10} />
+            <text y={24}>{name}</text>
+          </g>
+        ))}
         {shown.map(({ track, at }) => (
           <g
             key={track.id}

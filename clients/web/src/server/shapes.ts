@@ -113,6 +113,8 @@ export interface Alert {
   acknowledged?: Mark;
   shelved?: { by: string; until: number };
   closed_by?: Mark;
+  /** The alert that it was merged into. */
+  into?: string;
   notes: (Mark & { text: string })[];
   closed: boolean;
 }

@@ -1,6 +1,7 @@
 /** Alerts sound until someone acknowledges them, on any screen. */
 import { computed, effect, signal } from '@preact/signals';
 import { ring } from '../alerts/bell';
+import { isUrgency } from '../alerts/list';
 import type { Alert } from '../server/shapes';
 import { calling } from './sectors';
 
@@ -11,11 +12,15 @@ export const soundIsBlocked = signal(false);
 const silenced = signal(new Set<string>());
 let silenceTimer: ReturnType<typeof setTimeout> | undefined;
 
-/** One that has become graver is new. */
-const keyOf = ({ alert, priority, emergency }: Alert) => `${alert} ${priority} ${emergency}`;
+/** Any change may be one for which it must sound again. */
+const keyOf = ({ alert, version }: Alert) => `${alert} ${version}`;
 
-/** The priority of the most urgent alert that sounds. */
-export const sounding = computed(() => calling.value.find((alert) => !silenced.value.has(keyOf(alert)))?.priority);
+const unsilenced = computed(() => calling.value.filter((alert) => !silenced.value.has(keyOf(alert))));
+export const sounding = computed(() => unsilenced.value.length > 0);
+
+/** A lesser call has a tone of its own, so that it is heard among alarms that have sounded for a while. */
+const hasUrgency = computed(() => unsilenced.value.some(isUrgency));
+const gravestOther = computed(() => unsilenced.value.find((alert) => !isUrgency(alert))?.priority);
 
 /** In this window and for a moment, as while a call is heard or nothing can be acknowledged. A new alert still sounds. */
 export function silence(): void {
@@ -30,5 +35,6 @@ export function startSound(): void {
   audio.addEventListener('statechange', noteState);
   noteState();
   for (const gesture of ['click', 'keydown']) addEventListener(gesture, () => void audio.resume(), { capture: true });
-  effect(() => sounding.value && ring(audio, sounding.value));
+  effect(() => gravestOther.value && ring(audio, gravestOther.value));
+  effect(() => (hasUrgency.value ? ring(audio, 'urgency') : undefined));
 }

@@ -30,12 +30,12 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
       );
   }, [!current]);
   const alert = current ?? closed.value ?? lastOpen.current;
-  const { acknowledged, closed_by, active } = alert;
+  const { acknowledged, closed_by, into, active } = alert;
   const entries = [
     { by: officerOf(alert) ?? alert.sensor ?? '', time: alert.raised, text: alert.text ?? 'Raised.' },
     ...(acknowledged ? [{ ...acknowledged, text: 'Acknowledged.' }] : []),
     ...alert.notes,
-    ...(closed_by ? [{ ...closed_by, text: 'Closed.' }] : []),
+    ...(closed_by ? [{ ...closed_by, text: into ? 'Merged into another alert.' : 'Closed.' }] : []),
   ].sort((one, other) => one.time - other.time);
   const failure = unsavedOf(alert);
   const save = async (action: 'note' | 'acknowledge' | 'close' | 'shelve', forS?: number) => {
@@ -74,11 +74,16 @@ export function AlertLog({ seen, onClose }: { seen: Alert; onClose: () => void }
             onInput={(event) => (note.value = event.currentTarget.value)}
           />
         </label>
-        {!current && <strong role="status">This alert has been closed.</strong>}
+        {!current && (
+          <strong role="status">
+            {into
+              ? 'This alert has been merged into another, which goes on in the list.'
+              : 'This alert has been closed.'}
+          </strong>
+        )}
         {mayClose && active && isDistress(alert) && (
           <p class="problem">
-            This call has not been cancelled. Closing takes it off every screen, until its next signal raises a new
-            alert.
+            This call is still active. Closing takes it off every screen, and only a new call raises it again.
           </p>
         )}
         {failure && (

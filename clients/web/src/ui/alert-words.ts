@@ -4,8 +4,8 @@ import type { Alert } from '../server/shapes';
 
 export const isDistress = ({ emergency }: Alert) => emergency !== undefined;
 
-/** It begins the identity of an officer's mark, which stands for no craft. */
-export const MARK = 'mark:';
+/** It begins the identity of a mark that was entered in 0.14.0, which stands for no craft. */
+const MARK = 'mark:';
 
 /** Who entered it, if a person did. */
 export const officerOf = ({ sensor = '' }: Alert) => /^officer:(.+)/s.exec(sensor)?.[1];

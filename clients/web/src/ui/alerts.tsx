@@ -1,6 +1,6 @@
 import { computed, signal } from '@preact/signals';
 import { useLayoutEffect, useRef } from 'preact/hooks';
-import { mayBeCall, rankOf, shortlist } from '../alerts/list';
+import { isUrgency, mayBeCall, rankOf, shortlist } from '../alerts/list';
 import { sectorsOf, TO_SUPERVISORS_MS, waitsSince } from '../alerts/routing';
 import { clockText, countOf, countText, dateText, durationText, positionText } from '../geo/units';
 import type { Alert } from '../server/shapes';
@@ -151,17 +151,24 @@ function Count() {
   );
 }
 
-const isInHand = (alert: Alert) => mayBeCall(alert) && alert.acknowledged && (alert.active || alert.lost);
+/** These stand behind other alerts in the list, so they have a place of their own that does not scroll with it. */
+const isInHand = (alert: Alert) =>
+  alert.acknowledged
+    ? (mayBeCall(alert) || alert.priority === 'emergency') && (alert.active || alert.lost)
+    : isUrgency(alert) && !alert.shelved;
 
-/** An acknowledged call goes behind all that waits, so it has a place of its own unless it heads the list. */
 function InHand() {
-  if (!listed.value.slice(1).some(isInHand)) return null;
+  const inHand = listed.value
+    .filter(isInHand)
+    .sort((one, other) => Number(mayBeCall(other)) - Number(mayBeCall(one)) || rankOf(one) - rankOf(other));
+  if (inHand.length === 0) return null;
   return (
     <ul class="in-hand" aria-label="Open emergencies">
-      {listed.value.filter(isInHand).map((alert) => (
+      {inHand.map((alert) => (
         <li key={alert.alert} data-priority={alert.priority}>
           <button title={alert.text} onClick={() => (opened.value = alert)}>
-            <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert)}</bdi> <bdi>{alert.text}</bdi>
+            <strong>{kindText(alert)}</strong> <bdi>{subjectText(alert, zoneNameOf(alert))}</bdi>{' '}
+            <bdi>{alert.text}</bdi>
           </button>
           {(alert.track ?? alert.lat) !== undefined && <button onClick={() => show(alert)}>Show</button>}
         </li>

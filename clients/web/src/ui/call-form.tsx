@@ -7,7 +7,6 @@ import { askAny, type Notice } from '../state/ask';
 import { CALL_KINDS, callDraft, draftCall, type CallDraft } from '../state/calls';
 import { outcome } from '../state/corrections';
 import { change, scene, status } from '../state/store';
-import { MARK } from './alert-words';
 import { useIsShown } from './editing';
 import { parseIdentity } from './identity';
 import { focusMap } from './keys';
@@ -17,7 +16,7 @@ import { Modal } from './modal';
 const LONGEST_WORDS = 990;
 
 /** Throws at what the officer must put right. */
-function callerOf({ kind, track, position, identity: typed }: CallDraft, timeMs: number) {
+function callerOf({ track, position, identity: typed }: CallDraft) {
   if (track) {
     const now = scene.peek()?.selected?.track;
     const [lon, lat] = now?.id === track.id ? [now.lon, now.lat] : track.place;
@@ -27,9 +26,7 @@ function callerOf({ kind, track, position, identity: typed }: CallDraft, timeMs:
   if (!place && position.trim() !== '') throw new Error(`That is not a position. ${POSITION_HINT}`);
   if (identity === undefined) throw new Error("An MMSI has nine digits. Put the ship's name among the words.");
   if (!place && identity === null) throw new Error('Give a position, however rough, or an MMSI.');
-  // With no identity, a mark would be taken for a further call of a casualty nearby.
-  const own = kind === 'mark' ? `${MARK}${timeMs.toString(36)}` : undefined;
-  return { identity: identity ?? own, lon: place?.[0], lat: place?.[1] };
+  return { identity: identity ?? undefined, lon: place?.[0], lat: place?.[1] };
 }
 
 function Form({ draft }: { draft: CallDraft }) {
@@ -40,7 +37,7 @@ function Form({ draft }: { draft: CallDraft }) {
   const send = async () => {
     const { emergency, opening } = CALL_KINDS[draft.kind];
     const time = draft.timeMs ?? Math.floor(status.peek().nowMs || Date.now());
-    const call = { ...callerOf(draft, time), emergency, time, text: `${opening} ${draft.words}`.trim() || undefined };
+    const call = { ...callerOf(draft), emergency, time, text: `${opening} ${draft.words}`.trim() || undefined };
     draftCall({ timeMs: time });
     said.value = { text: 'Saving…' };
     const { outcomes } = await insist(() =>
@@ -51,7 +48,7 @@ function Form({ draft }: { draft: CallDraft }) {
     });
     if (outcomes[0] === 'over') {
       draftCall();
-      throw new Error('This call has been closed or cancelled meanwhile. If it is a new one, raise it again.');
+      throw new Error('This call has been closed meanwhile. If it is a new one, raise it again.');
     }
     if (isShown.current) close();
   };

@@ -1,27 +1,16 @@
 import { rankOf } from '../alerts/list';
 import { clockText } from '../geo/units';
-import { poll } from '../server/polling';
-import type { AlertList } from '../server/shapes';
 import { downloadAlerts } from '../state/exports';
-import { period } from '../state/playback';
-import { goTo, page, playheadMs, select } from '../state/store';
+import { pastAlerts } from '../state/past-alerts';
+import { goTo, playheadMs, select } from '../state/store';
 import { zoneNameOf } from '../state/zone-names';
 import { isDistress, kindText, subjectText } from './alert-words';
 
 const MOST_LISTED = 200;
 
-const past = poll<AlertList>(
-  () => {
-    const chosen = page.value === 'playback' && period.value;
-    return chosen ? `/v1/alerts?from=${Math.floor(chosen.fromMs)}&to=${Math.floor(chosen.toMs)}` : false;
-  },
-  undefined,
-  period,
-);
-
 /** The whole coast's alerts that were open in the period. Choosing one goes to when and where it was raised. */
 export function PastAlerts({ fromMs, toMs }: { fromMs: number; toMs: number }) {
-  const { reply, problem } = past.value;
+  const { reply, problem } = pastAlerts.value;
   const alerts = reply?.alerts.toSorted((one, other) => one.raised - other.raised) ?? [];
   const gravest = new Set(alerts.toSorted((one, other) => rankOf(one) - rankOf(other)).slice(0, MOST_LISTED));
   const listed = alerts.filter((alert) => isDistress(alert) || gravest.has(alert));

@@ -40,6 +40,9 @@ beforeAll(async () => {
   );
   const calls = [{ sensor: 'vhf', identity: 'mmsi:240000902', emergency: 'mentioned', text: 'MAYDAY, ON FIRE' }];
   await desk.cluster.save('/v1/calls', JSON.stringify({ calls }));
+  const raft = { sensor: 'vhf', identity: 'mmsi:240000904', lat: 30.001, lon: 20, text: 'RAFT' };
+  for (const emergency of ['distress', 'cancelled'])
+    await desk.cluster.save('/v1/calls', JSON.stringify({ calls: [{ ...raft, emergency, time: Date.now() }] }));
   times.end = Date.now();
 }, 120_000);
 
@@ -58,9 +61,13 @@ test('one button saves a bundle, whose page plays with no network', async () => 
   await player.goto(`file://${folder}/play.html`);
   await soon(textOf(player, 'aside')).toContain('MAYDAY, ON FIRE');
   await click(player, 'Play 60×');
-  await soon(() => player.locator('svg').textContent()).toBe(`${NAME} DISTRESS`);
+  await soon(() => player.locator('svg g:not(.call)').textContent()).toBe(`${NAME} DISTRESS`);
   await player.getByRole('button', { name: 'noted: Lifeboat <i>out' }).click();
   await soon(textOf(player, 'figcaption')).toContain('30°00.000′N 020°00.000′E');
+
+  await player.getByRole('button', { name: 'raised at 30°00.060′N 020°00.000′E: RAFT' }).click();
+  await soon(() => player.locator('svg .call').allTextContents()).toEqual(['DISTRESS RAFT']);
+  expect(await textOf(player, 'aside')()).toMatch(/240000904.*vhf heard that it was cancelled/);
 });
 
 test('the page names each kind of gap', async () => {

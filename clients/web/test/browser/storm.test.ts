@@ -2,7 +2,7 @@
 import type { Page } from 'playwright-core';
 import { beforeAll, expect, test, vi } from 'vitest';
 import type { AlertList } from '../../src/server/shapes';
-import { acknowledge, raisedOf, rowOf, wordsOf } from '../rig/alerts';
+import { acknowledge, listenTo, raisedOf, rowOf, tonesOf, wordsOf } from '../rig/alerts';
 import { click, Desk, isInSight, soon, textOf } from '../rig/desk';
 import { circle, saveZones } from '../rig/zones';
 
@@ -151,4 +151,24 @@ test('an acknowledged call stays in sight behind hundreds of alerts that wait', 
   await page.locator('.alarms').evaluate((list) => list.scrollTo(0, 0));
 
   await soon(isInSight(page.getByLabel('Open emergencies').getByRole('button', { name: '970000790' }))).toBe(true);
+});
+
+test('a PAN-PAN has a button and a tone of its own behind hundreds of alerts that wait', async () => {
+  const page = await desk.open('at=39,23,12', await listenTo(await desk.profile()));
+  await page.locator('.alarm-count').click();
+  await soon(tonesOf(page)).toBe(1);
+  const calls = [{ emergency: 'mentioned', lat: 39, lon: 23, text: 'PAN-PAN crewman unconscious' }];
+
+  await desk.cluster.save('/v1/calls', JSON.stringify({ calls }));
+
+  await soon(isInSight(page.getByLabel('Open emergencies').getByRole('button', { name: 'unconscious' }))).toBe(true);
+  await soon(tonesOf(page)).toBe(2);
+});
+
+test("a rule's emergency stays in sight once it is acknowledged", async () => {
+  const page = await open();
+  await click(page, 'List more');
+  await acknowledge(page, 241000100);
+
+  await soon(textOf(page, '.in-hand')).toContain('241000100');
 });

@@ -44,3 +44,20 @@ export const sounds = (page: Page) => () =>
         context.state === 'running' && loop && buffer?.getChannelData(0).some((each) => each > 0.1),
     ),
   );
+
+/** How many sounds the page plays at once. */
+export const tonesOf = (page: Page) => () =>
+  page.evaluate(() => (window as unknown as { playing: Set<AudioBufferSourceNode> }).playing.size);
+
+/** Whether the map draws anything in the red of distress at its middle. */
+export const isRedAtMiddle = (page: Page) => async () =>
+  page.evaluate(
+    async (encoded) => {
+      const image = await createImageBitmap(new Blob([Uint8Array.from(atob(encoded), (each) => each.charCodeAt(0))]));
+      const pen = new OffscreenCanvas(24, 24).getContext('2d');
+      pen?.drawImage(image, 12 - image.width / 2, 12 - image.height / 2);
+      const bytes = pen?.getImageData(0, 0, 24, 24).data ?? [];
+      return [...bytes].some((red, at) => at % 4 === 0 && red - (bytes[at + 1] ?? 0) > 100);
+    },
+    (await page.locator('.chart').screenshot()).toString('base64'),
+  );

@@ -4,6 +4,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Sighting;
+import harborwatch.model.alert.Signal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,14 @@ record Callers(Cases cases) {
                         .findAny()
                         .map(Craft::identity)
                         .orElse(null);
+    }
+
+    /** The cases that have an officer's call already, or are for the track that it names. */
+    List<Case> boundTo(Signal call) {
+        long track = call.track();
+        return track == 0
+                ? cases.withKey(call.key())
+                : cases.matching(one -> one.made.names(track) || (one.stands() && one.alert.track == track));
     }
 
     /** Where the standing alerts that fit it put their craft. */

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,18 @@ final class Calls {
      * @param track that craft's now, or 0
      * @param source the token or the sensor whose room it takes
      * @param isOnTrack it is a report of that track, which so has its position
+     * @param awaitsTrack it names one that a silent shard may have
      */
-    record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {
+    record Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack, boolean awaitsTrack) {
+        Call(Signal signal, Sighting caller, long track, String source, boolean isOnTrack) {
+            this(signal, caller, track, source, isOnTrack, false);
+        }
+
+        /** Its track is known, and not only found by an identity. */
+        boolean isOfTrack() {
+            return isOnTrack || (track != 0 && track == signal.track());
+        }
+
         /** A late call's own position says more of that time than its track's does. */
         boolean mayBeFrom(Sighting craft) {
             return craft.speaksFor(caller)
@@ -59,8 +70,11 @@ final class Calls {
 
     Ruling hear(Call call, Fleet fleet, long nowMs) {
         Signal signal = call.signal;
-        if (!call.isOnTrack && leavesANamesake(call, fleet)) {
+        if (!call.isOfTrack() && leavesANamesake(call, fleet)) {
             return hear(new Call(signal, signal.sighting(), 0, call.source, false), fleet, nowMs);
+        }
+        if (signal.isOfficers()) {
+            return hearOfficer(call, fleet, nowMs);
         }
         List<Ending> disputed = canceller.disputeFor(signal, call.caller, nowMs);
         List<Case> related = relatedTo(call, fleet);
@@ -100,7 +114,7 @@ final class Calls {
             current.putBefore(signal.saidMs(), nowMs);
             boolean isLesser = priority.compareTo(current.alert.priority) < 0
                     || (current.isCall() && signal.type() == Signal.Type.MENTION);
-            if (isLesser || !isBeyondAcknowledgement(current, signal, nowMs)) {
+            if (isLesser || current.isOfficers() || !isBeyondAcknowledgement(current, signal, nowMs)) {
                 noteLabel(current, call, fleet);
                 return join(current, call, priority, nowMs);
             }
@@ -124,6 +138,56 @@ final class Calls {
         return ruling;
     }
 
+    /** An officer's call is over only if an alert that had it is closed. It joins another only by its track or its identity. */
+    private Ruling hearOfficer(Call call, Fleet fleet, long nowMs) {
+        Signal signal = call.signal;
+        boolean isOfOneCraft = call.isOfTrack() || call.caller.equals(signal.sighting());
+        Case resent = cases.withKey(signal.key()).stream()
+                .filter(one -> one.alert.into == 0 && (isOfOneCraft || one.trace.fits(call.caller, fleet)))
+                .min(Comparator.comparing(one -> !one.stands()))
+                .orElse(null);
+        if (resent != null) {
+            return Ruling.standing(resent);
+        }
+        if (endings.of(signal.key()).stream().anyMatch(close -> isOfOneCraft || call.mayBeFrom(close.craft()))) {
+            return new Ruling(Result.OVER, null);
+        }
+        Case current = ownCasesOf(call, fleet).filter(Case::stands).findFirst().orElse(null);
+        if (current == null) {
+            Ruling ruling = raiser.raise(signal, call.track, call.source, fleet, nowMs);
+            if (ruling.result() != Result.FULL) {
+                Objects.requireNonNull(ruling.on()).trace.isByIdentityAlone = !call.isOfTrack();
+            }
+            return ruling;
+        }
+        noteLabel(current, call, fleet);
+        current.alert.isActive = true;
+        current.alert.isStale = false;
+        if (signal.type() == Signal.Type.CALL) {
+            current.alert.doubt = null;
+            current.soundAgain(nowMs);
+        }
+        return join(current, call, signal.priority(), nowMs);
+    }
+
+    /** The likeliest first. A track that it names may have ended, or be on a silent shard. */
+    private Stream<Case> ownCasesOf(Call call, Fleet fleet) {
+        Signal signal = call.signal;
+        if (call.isOfTrack()) {
+            return cases.onTrack(call.track).stream();
+        }
+        var own = new ArrayList<>(cases.onTrack(call.track));
+        if (signal.track() != 0) {
+            own.addAll(callers.boundTo(signal));
+        }
+        if (signal.casualtyKey() != Identity.NONE && !call.awaitsTrack) {
+            own.addAll(cases.answeringTo(signal.casualtyKey()).stream()
+                    .filter(one -> (one.track == 0 || call.track == 0) && one.trace.isSurely(call.caller, fleet))
+                    .toList());
+        }
+        return own.stream();
+    }
+
     /** A late call goes to any ship that could have sailed from its place since. A newer one from there may show that it has not. */
     private boolean leavesANamesake(Call call, Fleet fleet) {
         Craft craft = fleet.craft(call.track);
@@ -144,7 +208,7 @@ final class Calls {
     private static void noteLabel(Case current, Call call, Fleet fleet) {
         Craft craft = fleet.craft(call.track);
         if (craft != null) {
-            boolean isByLabel = !call.isOnTrack && Callers.labelOf(craft, call.signal.identityKey(), fleet) != null;
+            boolean isByLabel = !call.isOfTrack() && Callers.labelOf(craft, call.signal.identityKey(), fleet) != null;
             Signal earlier = current.asCallByLabelOf(craft, fleet);
             if (isByLabel && earlier == null) {
                 current.ownSaidMs = current.lastOwnCallMs();
@@ -152,7 +216,7 @@ final class Calls {
                 current.noteCallByLabel(call.signal);
             } else if (!isByLabel) {
                 current.ownSaidMs = Math.max(current.ownSaidMs, call.signal.madeMs());
-                current.ownEmergency = Case.graverOf(current.ownEmergency, call.signal.emergency());
+                current.ownEmergency = Gravity.graverOf(current.ownEmergency, call.signal.emergency());
                 if (earlier != null) {
                     current.noteCallByLabel(earlier);
                 }
@@ -202,7 +266,7 @@ final class Calls {
                 .filter(one -> one.alert.into == 0)
                 .max(BY_LAST_CALL)
                 .orElse(null);
-        if (last != null && last.isOpen() && last.quote(signal.sensor(), signal.text(), nowMs)) {
+        if (last != null && last.isOpen() && last.quote(signal.sensor(), signal.text(), 0, nowMs)) {
             cases.touch(last);
         }
         return new Ruling(Result.OVER, last);
@@ -263,8 +327,24 @@ final class Calls {
 
     private Ruling join(Case current, Call call, Priority priority, long nowMs) {
         Signal signal = call.signal;
-        if (current.quote(signal.sensor(), signal.text(), nowMs)) {
+        if (current.isOfficers()
+                && current.withstoodMs != 0
+                && signal.type() == Signal.Type.CALL
+                && signal.saidMs() > current.withstoodMs
+                && isNews(current, signal, nowMs)) {
+            // It would have had an alert of its own, had its craft's cancellation ended this one.
+            current.withstoodMs = 0;
+            current.soundAgain(nowMs);
+        }
+        current.made.add(signal);
+        if (!call.isOnTrack || current.alert.place == null) {
+            current.trace.locate(signal, nowMs);
+        }
+        if (current.quote(signal, nowMs)) {
             current.soundForWords(signal.text(), nowMs);
+        }
+        if (signal.isOfficers() && signal.priority().compareTo(current.alert.priority) >= 0) {
+            current.alert.sensor = signal.sensor();
         }
         if (signal.type() == Signal.Type.MENTION) {
             current.keepMention(signal);
@@ -274,16 +354,13 @@ final class Calls {
         }
         if (current.track == 0 && call.track != 0) {
             current.placeOn(call.track);
-        } else if (current.track == 0 && current.isActive()) {
+        } else if (current.track == 0 && current.isActive() && !current.alert.isLost) {
             current.alert.track = 0;
         }
         if (current.calledAs == Identity.NONE) {
             current.calledAs = signal.identityKey();
         }
-        if (!call.isOnTrack || current.alert.place == null) {
-            current.trace.locate(signal.place(), signal.madeMs(), nowMs);
-        }
-        current.trace.isByIdentityAlone &= !call.isOnTrack;
+        current.trace.isByIdentityAlone &= !call.isOfTrack();
         cases.touch(current);
         return Ruling.standing(current);
     }

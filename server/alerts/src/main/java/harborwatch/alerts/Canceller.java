@@ -8,6 +8,7 @@ import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,21 +110,40 @@ final class Canceller {
                 .filter(one -> known.stream()
                         .anyMatch(end -> end.isDatedAs(one) && !end.craft().mayBe(caller)))
                 .toList();
-        for (Ending cancellation : disputed) {
-            for (Case ended : cases.answeringTo(cancellation.identity())) {
-                if (ended.isOpen()
-                        && ended.cancelledMs != 0
-                        && ended.cancellationSaidMs == cancellation.saidMs()
-                        && ended.cancelledBy.equals(cancellation.sensor())) {
-                    ended.cancelledMs = 0;
-                    ended.alert.isActive = true;
-                    ended.soundAgain(nowMs);
-                    noteUnsure(cancellation, ended, nowMs);
-                    cases.touch(ended);
-                }
+        disputed.forEach(cancellation -> withdraw(cancellation, nowMs));
+        return disputed;
+    }
+
+    /** For another shard's ending. If that comes of a cancellation which found no craft, one of this shard's may have sent it. */
+    void disputeIfANamesakes(Ending end, Fleet fleet, long nowMs) {
+        if (end.shown() == null) {
+            return;
+        }
+        for (Ending cancellation : endings.cancellationsOf(end.identity())) {
+            if (cancellation.isDatedAs(end)
+                    && cancellation.craft().place() == null
+                    && !callers.of(cancellation.craft(), fleet).stream().allMatch(end.craft()::mayBe)) {
+                withdraw(cancellation, nowMs);
+                mail.toAll().forEach(letter -> letter.disputed.add(cancellation));
             }
         }
-        return disputed;
+    }
+
+    /** Sounds the alerts again that a cancellation has ended. */
+    void withdraw(Ending cancellation, long nowMs) {
+        for (Case ended : cases.answeringTo(cancellation.identity())) {
+            if (ended.isOpen()
+                    && ended.cancelledMs != 0
+                    && ended.cancellationSaidMs == cancellation.saidMs()
+                    && ended.cancelledBy.equals(cancellation.sensor())) {
+                ended.cancelledMs = 0;
+                ended.withstoodMs = cancellation.saidMs();
+                ended.alert.isActive = true;
+                ended.soundAgain(nowMs);
+                noteUnsure(cancellation, ended, nowMs);
+                cases.touch(ended);
+            }
+        }
     }
 
     private Stream<Ending> cancellationsOf(long identity, Case called, Fleet fleet, long nowMs) {
@@ -144,6 +164,7 @@ final class Canceller {
     /** For a case that has been cancelled or closed. */
     void announceEndOf(Case over, Fleet fleet, long nowMs) {
         over.endings(fleet).forEach(ending -> announce(ending, fleet, nowMs));
+        over.closesByKey(fleet).forEach(close -> announce(close, fleet, nowMs));
     }
 
     void announce(Ending ending, Fleet fleet, long nowMs) {
@@ -160,30 +181,46 @@ final class Canceller {
         if (ending.shown() == null) {
             concernedBy(ending).forEach(one -> apply(ending, one, fleet, nowMs));
         } else {
-            // The alert of a nameless report takes the identity of its track.
-            (ending.identity() == Identity.NONE ? cases.matching(Case::stands) : concernedBy(ending))
-                    .forEach(one -> standDownIfCopy(ending, one, fleet, nowMs));
+            mayBeCopies(ending).forEach(one -> standDownIfCopy(ending, one, fleet, nowMs));
         }
         return true;
     }
 
+    private Collection<Case> mayBeCopies(Ending close) {
+        if (close.identity() == Identity.NONE) {
+            // The alert of a nameless report takes the identity of its track.
+            return cases.matching(close::closesEveryCallOf);
+        }
+        Set<Case> concerned = concernedBy(close);
+        concerned.addAll(cases.withKey(close.identity()));
+        return concerned;
+    }
+
     /** A shard that could not ask another has raised a call again, and the first alert was closed before the two met. */
     private void standDownIfCopy(Ending close, Case called, Fleet fleet, long nowMs) {
-        long track = called.track == 0 ? called.alert.track : called.track;
-        // An alert that never had a track says whose it was by its place.
-        boolean wasHere =
-                close.craft().track() == 0 && close.craft().match(called.trace.last(fleet)) == Sighting.Match.SAME;
-        if (called.stands()
-                && (track == 0 || track == close.craft().track() || wasHere)
-                && close.hasClosedAllOf(called)
-                && called.trace.fits(close.craft(), fleet)) {
+        if (called.stands() && close.closesEveryCallOf(called) && !mayBeANamesake(close.craft(), called, fleet)) {
             called.standDown("This call had another alert, which has been closed.", nowMs);
             cases.touch(called);
         }
     }
 
+    /** One call by an identity may have an alert for each craft that bears it. */
+    private static boolean mayBeANamesake(Sighting closed, Case called, Fleet fleet) {
+        long track = called.track == 0 ? called.alert.track : called.track;
+        if (called.made.names(track) || called.sought != null) {
+            return false;
+        }
+        boolean isOneCraft = track == 0
+                || track == closed.track()
+                || (closed.track() == 0 && closed.match(called.trace.last(fleet)) == Sighting.Match.SAME);
+        return !isOneCraft || !called.trace.fits(closed, fleet);
+    }
+
     /** For a case that has come from another shard, or out of a shared alert. */
     void catchUp(Case arrived, Fleet fleet, long nowMs) {
+        for (long key : List.copyOf(arrived.made.officersKeys())) {
+            endings.of(key).forEach(close -> standDownIfCopy(close, arrived, fleet, nowMs));
+        }
         for (long identity : arrived.identities()) {
             endings.cancellationsOf(identity).stream()
                     .filter(one -> !Case.isAhead(one.madeMs(), nowMs) && !callers.isAmbiguous(one, fleet))
@@ -192,11 +229,18 @@ final class Canceller {
     }
 
     private void apply(Ending cancellation, Case called, Fleet fleet, long nowMs) {
-        if (!called.isOpen() || called.cancelledMs != 0 || !isOfCraftOf(cancellation, called, fleet, nowMs)) {
+        if (!called.isOpen()
+                || called.cancelledMs != 0
+                || called.withstoodMs == cancellation.saidMs()
+                || !isOfCraftOf(cancellation, called, fleet, nowMs)) {
             return;
         }
         called.putBefore(cancellation.saidMs(), nowMs);
         Order order = cancellation.orderTo(called);
+        if (called.isOfficers()) {
+            noteDespiteOfficer(cancellation, order, called, nowMs);
+            return;
+        }
         boolean isAfter = order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs);
         if (isAfter
                 && isCancelledByEveryCaller(cancellation, called, fleet, nowMs)
@@ -254,6 +298,17 @@ final class Canceller {
         return called.witnesses.sensors().contains(last.sensor()) && cancellers.containsAll(called.witnesses.sensors());
     }
 
+    private void noteDespiteOfficer(Ending cancellation, Order order, Case called, long nowMs) {
+        if (order != Order.BEFORE) {
+            called.withstoodMs = cancellation.saidMs();
+            called.notes.remark(
+                    "%s heard a cancellation of %s. An officer entered this call, so it stays until it is closed."
+                            .formatted(cancellation.sensor(), Raiser.dateOf(cancellation.madeMs())),
+                    nowMs);
+            cases.touch(called);
+        }
+    }
+
     private void noteUnsure(Ending cancellation, Case called, long nowMs) {
         if (called.notes.remark(
                 cancellation.sensor() + " heard a cancellation, which may be another craft's, or older than this call.",
@@ -278,6 +333,10 @@ final class Canceller {
         called.alert.isActive = false;
         called.alert.isStale = false;
         called.alert.isLost = false;
+        called.notes.remark(
+                "%s heard that it was cancelled at %s."
+                        .formatted(cancellation.sensor(), Raiser.dateOf(cancellation.madeMs())),
+                nowMs);
         cases.touch(called);
         announceEndOf(called, fleet, nowMs);
 
@@ -290,7 +349,8 @@ final class Canceller {
         if (ruling != null && ruling.result() != Result.FULL) {
             Case raised = Objects.requireNonNull(ruling.on());
             for (Signal mention : later) {
-                raised.quote(mention.sensor(), mention.text(), nowMs);
+                raised.quote(mention, nowMs);
+                raised.made.add(mention);
                 raised.keepMention(mention);
             }
         }

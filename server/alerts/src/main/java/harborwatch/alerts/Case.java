@@ -35,15 +35,6 @@ final class Case {
 
     private static final int MOST_MENTIONS = 8;
     private static final int MOST_ABSORBED = 16;
-    private static final List<Emergency> GRAVEST_FIRST = List.of(
-            Emergency.SQUAWK_7500,
-            Emergency.MAN_OVERBOARD,
-            Emergency.EPIRB,
-            Emergency.SART,
-            Emergency.SQUAWK_7700,
-            Emergency.DISTRESS,
-            Emergency.SQUAWK_7600,
-            Emergency.NONE);
 
     private static final int TIMES = 1;
     private static final int NAMES = 2;
@@ -64,6 +55,10 @@ final class Case {
     private static final int UNPLACED_CALL = NOTES + 10;
     private static final int NOTE_ORIGINS = NOTES + 11;
     private static final int CALLS_FROM_ELSEWHERE = NOTES + 12;
+    private static final int MADE = NOTES + 13;
+    private static final int GRAVITY = NOTES + 14;
+    private static final int SOUGHT_TRACK = NOTES + 15;
+    private static final int WITHSTOOD = NOTES + 16;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -75,6 +70,16 @@ final class Case {
     final Gist gist = new Gist();
     final Witnesses witnesses = new Witnesses();
     final CallsFromElsewhere elsewhere = new CallsFromElsewhere();
+    final MadeCalls made = new MadeCalls();
+
+    /** That of the call whose words it shows. */
+    int wordsGravity;
+
+    @Nullable
+    SoughtTrack sought;
+
+    /** The time, by its sensor's clock, of the last cancellation that would have ended it but for an officer or a namesake. */
+    long withstoodMs;
 
     /** The last version that was published. */
     @Nullable
@@ -164,6 +169,8 @@ final class Case {
     /** Gives it a track, or a new one if it had lost its own. */
     void placeOn(long found) {
         track = found;
+        trace.isByIdentityAlone &= !made.names(found);
+        sought = null;
         alert.isActive = cancelledMs == 0;
         alert.isLost = false;
     }
@@ -186,8 +193,22 @@ final class Case {
         return alert.emergency != Emergency.NONE;
     }
 
-    /** A nameless casualty answers to {@link Identity#NONE}. */
+    /** An officer has entered one of its calls. Nothing repeats such a call, and only a person ends it. */
+    boolean isOfficers() {
+        return made.hasOfficers();
+    }
+
+    /** Neither a track nor an identity says yet whose it is. */
+    boolean isKnownOnlyByKey() {
+        return stands() && track == 0 && alert.track == 0 && (calledAs == Identity.NONE || sought != null);
+    }
+
+    /** A nameless casualty answers to {@link Identity#NONE}, and so to whatever is near, unless it is an officer's. */
     boolean answersTo(long identity) {
+        return bears(identity) && (identity != Identity.NONE || !isOfficers());
+    }
+
+    private boolean bears(long identity) {
         return alert.on == Cause.DISTRESS
                 && !isStorm()
                 && (identity == calledAs || (identity != Identity.NONE && (identity == sends || identity == given)));
@@ -195,7 +216,8 @@ final class Case {
 
     long[] identities() {
         return LongStream.of(calledAs, sends, given)
-                .filter(this::answersTo)
+                .filter(this::bears)
+                .filter(identity -> identity != Identity.NONE || !isOfficers() || made.hasSensors())
                 .distinct()
                 .toArray();
     }
@@ -227,7 +249,8 @@ final class Case {
         var shown = new Ending.Shown(isCall(), gist, witnesses);
         for (long identity : callers()) {
             if (cancelledMs != 0) {
-                all.add(new Ending(identity, craft, cancelledBy, cancellationSaidMs, cancelledMs, cancelledMs, shown));
+                all.add(new Ending(
+                        identity, craft, cancelledBy, cancellationSaidMs, cancelledMs, cancelledMs, shown, List.of()));
                 continue;
             }
             all.add(closeOf(identity, craft, saidMs, shown));
@@ -241,6 +264,17 @@ final class Case {
         return List.copyOf(all);
     }
 
+    /** The close of each of its officers' calls, which is filed under that call's key. */
+    List<Ending> closesByKey(Fleet fleet) {
+        if (isOpen() || alert.into != 0) {
+            return List.of();
+        }
+        var shown = new Ending.Shown(isCall(), gist, witnesses);
+        return made.officersKeys().stream()
+                .map(key -> closeOf(key, trace.last(fleet), saidMs, shown))
+                .toList();
+    }
+
     private Ending closeOf(long identity, Sighting craft, long lastMs, Ending.Shown shown) {
         return new Ending(
                 identity,
@@ -249,7 +283,8 @@ final class Case {
                 lastMs + 1,
                 lastMs + 1,
                 Objects.requireNonNull(alert.closed).timeMs(),
-                shown);
+                shown,
+                made.keys());
     }
 
     /** True for a time that the cluster's clock has since gone back from. */
@@ -333,9 +368,9 @@ final class Case {
     }
 
     /** Its fresh calls that another bearer of that craft's identity may as well have made. */
-    List<Signal> callsOfANamesakeOf(Craft craft, Fleet fleet) {
+    List<Signal> callsOfANamesakeOf(Craft craft, Fleet fleet, long nowMs) {
         if (!isCall()
-                || alert.isStale
+                || nowMs - heardMs >= Casualties.HOLD_MS
                 || alert.doubt != null
                 || calledAs != craft.shownIdentity()
                 || craft.identity() == null) {
@@ -349,28 +384,41 @@ final class Case {
     }
 
     private Signal asSignalOf(String identity) {
-        return new Signal(
-                isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
-                alert.emergency,
-                Objects.requireNonNullElse(alert.sensor, source),
-                identity,
-                saidMs,
-                saidMs,
-                trace.statedPlace(),
-                alert.text);
+        return made.officers().stream()
+                .filter(call -> call.track() == 0 && identity.equals(call.identity()))
+                .filter(call -> isCall() == (call.type() == Signal.Type.CALL))
+                .max(Comparator.comparingInt(Gravity::ofWords))
+                .orElseGet(() -> new Signal(
+                        isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
+                        alert.emergency,
+                        Objects.requireNonNullElse(alert.sensor, source),
+                        identity,
+                        saidMs,
+                        saidMs,
+                        trace.statedPlace(),
+                        alert.text));
     }
 
-    /** Shows a signal's words. Returns false if they are not new. */
-    boolean quote(@Nullable String sensor, @Nullable String words, long nowMs) {
+    boolean quote(Signal signal, long nowMs) {
+        return quote(signal.sensor(), signal.text(), Gravity.ofWords(signal), nowMs);
+    }
+
+    /** Shows the words of its gravest call, and notes the others. Returns false if they are not new. */
+    boolean quote(@Nullable String sensor, @Nullable String words, int gravity, long nowMs) {
         if (words == null || gist.includes(words)) {
             return false;
         }
         gist.add(Emergency.NONE, words);
-        if (alert.text == null) {
-            alert.text = words;
-            return true;
+        String before = alert.text;
+        if (before != null && gravity <= wordsGravity) {
+            return notes.remark("%s heard: %s".formatted(sensor, words), nowMs);
         }
-        return notes.remark("%s heard: %s".formatted(sensor, words), nowMs);
+        if (before != null) {
+            notes.remark("%s heard earlier: %s".formatted(alert.sensor, before), nowMs);
+        }
+        alert.text = words;
+        wordsGravity = gravity;
+        return true;
     }
 
     /** Only a fresh emergency stays quiet for new words, and only for those that tell of no trouble. */
@@ -388,7 +436,7 @@ final class Case {
 
     /** The gravest kind stays, since most calls are sent only once. Each other kind is noted, and sounds the first time. */
     void signal(Emergency emergency, long nowMs) {
-        if (graverOf(alert.emergency, emergency) != alert.emergency) {
+        if (Gravity.graverOf(alert.emergency, emergency) != alert.emergency) {
             show(emergency, nowMs);
             escalate(Priority.EMERGENCY, nowMs);
         } else if (!gist.includes(emergency)) {
@@ -405,10 +453,6 @@ final class Case {
                     "has changed from %s to %s".formatted(alert.emergency.label(), emergency.label()), nowMs);
         }
         alert.emergency = emergency;
-    }
-
-    static Emergency graverOf(Emergency one, Emergency other) {
-        return GRAVEST_FIRST.indexOf(one) < GRAVEST_FIRST.indexOf(other) ? one : other;
     }
 
     void escalate(Priority priority, long nowMs) {
@@ -470,6 +514,14 @@ final class Case {
         }
         out.putSection(GIST, gist::write);
         out.putSection(TRACE, trace::write);
+        out.putSection(MADE, made::write);
+        out.putSection(GRAVITY, body -> body.putByte(wordsGravity).putByte(trace.gravity));
+        if (sought != null) {
+            out.putSection(SOUGHT_TRACK, sought::write);
+        }
+        if (withstoodMs != 0) {
+            out.putSection(WITHSTOOD, body -> body.putLong(withstoodMs));
+        }
         if (!mentions.isEmpty()) {
             out.putSection(MENTION, body -> mentions.forEach(one -> body.putBlob(QueryCodec.encode(one))));
         }
@@ -570,6 +622,40 @@ final class Case {
         }
         found.elsewhere.read(sections.reader(CALLS_FROM_ELSEWHERE));
         found.hasUnplacedCall = sections.has(UNPLACED_CALL);
+        if (sections.has(MADE)) {
+            found.made.read(sections.reader(MADE));
+            ByteReader gravity = sections.reader(GRAVITY);
+            found.wordsGravity = gravity.getByte();
+            found.trace.gravity = gravity.getByte();
+        } else {
+            found.guessCalls();
+        }
+        found.sought = sections.has(SOUGHT_TRACK) ? SoughtTrack.read(sections.reader(SOUGHT_TRACK)) : null;
+        found.withstoodMs = sections.has(WITHSTOOD) ? sections.reader(WITHSTOOD).getLong() : 0;
         return found;
+    }
+
+    /** Releases up to 0.14.0 keep no calls. What the alert shows stands for each officer's, and its id for those of sensors. */
+    void guessCalls() {
+        witnesses.sensors().forEach(sensor -> guessCall(sensor, witnesses.lastOf(sensor)));
+        wordsGravity = Gravity.ofWords(alert.priority, alert.emergency);
+        trace.gravity = Gravity.ofPlace(alert.priority, alert.emergency, isOfficers());
+    }
+
+    void guessCall(String sensor, long dateMs) {
+        if (!sensor.startsWith(Signal.OFFICER) || (alert.identity == null && alert.place == null)) {
+            made.addHeard(alert.id);
+            return;
+        }
+        made.add(new Signal(
+                isCall() ? Signal.Type.CALL : Signal.Type.MENTION,
+                alert.emergency,
+                sensor,
+                alert.identity,
+                dateMs,
+                dateMs,
+                alert.identity == null ? alert.place : trace.statedPlace(),
+                alert.text,
+                alert.identity == null ? alert.track : 0));
     }
 }

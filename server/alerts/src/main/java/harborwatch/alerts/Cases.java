@@ -33,9 +33,10 @@ final class Cases {
     private final Tables tables;
     private final int table;
     private final Map<Long, Case> byId = new LinkedHashMap<>();
-    // These two may have more than is so.
+    // These three may have more than is so.
     private final SetMultimap<Long, Case> byIdentity = LinkedHashMultimap.create();
     private final SetMultimap<Long, Case> byTrack = LinkedHashMultimap.create();
+    private final SetMultimap<Long, Case> byKey = LinkedHashMultimap.create();
 
     private final SequencedSet<Case> changed = new LinkedHashSet<>();
     /** Those of the changed that this step's record must have, and what their alerts took before. */
@@ -187,6 +188,13 @@ final class Cases {
                 .toList();
     }
 
+    /** Those with this call, if it is an officer's or they have neither a track nor an identity. */
+    List<Case> withKey(long key) {
+        return byKey.get(key).stream()
+                .filter(one -> isHere(one) && one.made.has(key))
+                .toList();
+    }
+
     List<Case> matching(Predicate<Case> test) {
         return byId.values().stream().filter(test).filter(this::isHere).toList();
     }
@@ -196,6 +204,9 @@ final class Cases {
         byId.values().removeIf(one -> !isHere(one));
         byIdentity.values().removeIf(one -> !isHere(one));
         byTrack.entries().removeIf(entry -> !isHere(entry.getValue()) || entry.getValue().track != entry.getKey());
+        byKey.entries()
+                .removeIf(entry ->
+                        !isHere(entry.getValue()) || !entry.getValue().made.has(entry.getKey()));
         return List.copyOf(byId.values());
     }
 
@@ -270,6 +281,7 @@ final class Cases {
         if (one.track != 0) {
             byTrack.put(one.track, one);
         }
+        (one.isKnownOnlyByKey() ? one.made.keys() : one.made.officersKeys()).forEach(key -> byKey.put(key, one));
     }
 
     /** Rows that are sent to a shard leave in the order of their keys, and a full record may take the alert alone. */

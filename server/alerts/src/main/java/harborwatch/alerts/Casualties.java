@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
@@ -32,11 +33,11 @@ final class Casualties {
     }
 
     /** For a case that may have lost its track. Its alert then stays on the list, and names the track that it had. */
-    void noteAnchor(Case one) {
-        if (one.track == 0 && one.alert.track != 0 && one.isActive()) {
-            one.alert.isActive = false;
+    void noteAnchor(Case one, long nowMs) {
+        if (one.track == 0 && one.alert.track != 0 && one.isActive() && !one.alert.isLost) {
+            one.alert.isActive = one.isOfficers();
             one.alert.isLost = true;
-            one.trace.loseTrack();
+            one.trace.loseTrack(nowMs);
         }
         cases.touchLazily(one);
     }
@@ -50,11 +51,28 @@ final class Casualties {
                 .toList();
         for (Case one : candidates) {
             kept.stream()
-                    .filter(older ->
-                            older.cancelledMs == one.cancelledMs && older.trace.fits(one.trace.last(fleet), fleet))
+                    .filter(older -> older.cancelledMs == one.cancelledMs && areOneCrafts(older, one, fleet))
                     .findFirst()
                     .ifPresentOrElse(older -> absorb(older, one, fleet, nowMs), () -> kept.add(one));
         }
+    }
+
+    private static boolean areOneCrafts(Case older, Case younger, Fleet fleet) {
+        if ((older.isKnownOnlyByKey() || younger.isKnownOnlyByKey())
+                && younger.made.keys().stream().anyMatch(older.made::has)) {
+            return true;
+        }
+        Sighting craft = younger.trace.last(fleet);
+        if (!older.isOfficers() && !younger.isOfficers()) {
+            return older.trace.fits(craft, fleet);
+        }
+        if (older.track != 0 || younger.track != 0) {
+            return older.track == younger.track;
+        }
+        return older.calledAs != Identity.NONE
+                && older.sought == null
+                && younger.sought == null
+                && older.trace.isSurely(craft, fleet);
     }
 
     /** @param isAnswered a signal of this step accounts for the track's emergency, though it has raised nothing */
@@ -109,6 +127,9 @@ final class Casualties {
             Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
             Case raised = Objects.requireNonNull(ruling.on());
             raised.trace.isByIdentityAlone = true;
+            if (ruling.result() != Result.FULL) {
+                shared.made.handOver(call.identityKey(), raised.made);
+            }
             raised.notes.inherit(shared.notes);
             canceller.catchUp(shared, fleet, nowMs);
             canceller.catchUp(raised, fleet, nowMs);
@@ -161,6 +182,10 @@ final class Casualties {
     private void describe(Case one, @Nullable Craft craft) {
         one.alert.track = one.track;
         if (craft != null) {
+            if (isNamedByAFormerLabel(one, craft)) {
+                one.calledAs = Identity.NONE;
+                one.alert.identity = null;
+            }
             one.alert.identity = craft.identity() == null ? one.alert.identity : craft.identity();
             one.trace.follow(craft);
             one.sends = craft.sentIdentity();
@@ -170,6 +195,14 @@ final class Casualties {
         cases.touchLazily(one);
     }
 
+    /** An officer has chosen the track while it bore an identity that a supervisor has since taken back. */
+    private static boolean isNamedByAFormerLabel(Case one, Craft craft) {
+        return one.isLabelled()
+                && one.calledAs == one.given
+                && one.given != craft.shownIdentity()
+                && one.made.officers().stream().anyMatch(call -> call.track() != 0 && call.identityKey() == one.given);
+    }
+
     /** Most calls are sent once, and not every sensor passes them on, so it takes calm reports over a long time to end one. */
     private static boolean signals(Case one, Craft craft) {
         long calmMs = craft.timeMs() - one.heardMs;
@@ -177,7 +210,7 @@ final class Casualties {
                 ? calmMs >= HOLD_MS
                 : craft.namedMs() - one.heardMs >= HOLD_MS || calmMs >= HOLD_ON_PLOTS_MS;
         return one.isActive()
-                && !hasLapsed
+                && (!hasLapsed || one.isOfficers())
                 && one.alert.priority == Priority.EMERGENCY
                 && (one.alert.doubt == null || craft.isOnlyCalled());
     }
@@ -189,7 +222,7 @@ final class Casualties {
         if (olderCall == null || youngerCall == null) {
             older.ownSaidMs = Math.max(
                     olderCall == null ? older.lastOwnCallMs() : 0, youngerCall == null ? younger.lastOwnCallMs() : 0);
-            older.ownEmergency = Case.graverOf(
+            older.ownEmergency = Gravity.graverOf(
                     olderCall == null ? older.gravestOwnCall() : Emergency.NONE,
                     youngerCall == null ? younger.gravestOwnCall() : Emergency.NONE);
             Stream.of(olderCall, youngerCall, younger.callByLabel)
@@ -202,16 +235,20 @@ final class Casualties {
         older.raiseTo(younger.alert.priority, nowMs);
         older.signal(younger.alert.emergency, nowMs);
         boolean isNews = (older.alert.isStale && !younger.alert.isStale)
-                || (older.alert.doubt != null && younger.alert.doubt == null);
+                || (older.alert.doubt != null && younger.alert.doubt == null)
+                || (younger.isCall()
+                        && younger.alert.acknowledged == null
+                        && younger.made.hasOfficersBeyond(older.made));
         if (isNews) {
             older.soundAgain(nowMs);
         }
-        boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, nowMs);
+        boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, younger.wordsGravity, nowMs);
         if (hasOtherWords && younger.alert.acknowledged == null) {
             older.soundForWords(younger.alert.text, nowMs);
         }
         if (older.alert.acknowledged == null
                 && (older.isCall() || !hasOtherWords)
+                && !older.made.hasOfficersBeyond(younger.made)
                 && older.alert.emergency == younger.alert.emergency
                 && older.alert.priority == younger.alert.priority) {
             older.alert.acknowledged = younger.alert.acknowledged;
@@ -224,6 +261,11 @@ final class Casualties {
             older.alert.shelved = null;
             older.shelvedIn = older.alert.version + 1;
         }
+        if (younger.isOfficers() && !older.isOfficers() && younger.alert.priority == older.alert.priority) {
+            older.alert.sensor = younger.alert.sensor;
+        }
+        older.made.addAll(younger.made);
+        older.sought = older.sought == null && older.track == 0 ? younger.sought : older.sought;
         older.gist.addAll(younger.gist);
         older.elsewhere.addAll(younger.elsewhere);
         younger.mentions.forEach(older::keepMention);

@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cancellation, or the end of an alert. Either covers the calls that its craft made before it.
  *
- * @param identity the one that it is filed under
+ * @param identity the one that it is filed under, or the key of an officer's call
  * @param sensor the one that brought the cancellation. A close has none.
  * @param saidMs its time by that sensor's clock
  * @param madeMs its time beside other sensors' calls
  * @param heardMs when it took effect, by the cluster's clock
  * @param shown null for a cancellation itself
+ * @param closedKeys those of the calls that a closed alert had
  */
 record Ending(
         long identity,
@@ -29,7 +30,8 @@ record Ending(
         long saidMs,
         long madeMs,
         long heardMs,
-        @Nullable Shown shown) {
+        @Nullable Shown shown,
+        List<Long> closedKeys) {
     /** A sender whose time is this close to the cluster's has a good clock. */
     private static final long PROMPT_MS = 2_000;
 
@@ -47,6 +49,7 @@ record Ending(
     private static final int SAID = Sections.FIRST_OPTIONAL;
     private static final int CRAFT = SAID + 1;
     private static final int SHOWN = SAID + 2;
+    private static final int CLOSED_KEYS = SAID + 3;
 
     /** What an alert showed before it ended. */
     record Shown(boolean isCall, Gist gist, Witnesses witnesses) {
@@ -71,7 +74,8 @@ record Ending(
                 cancellation.saidMs(),
                 cancellation.madeMs(),
                 nowMs,
-                null);
+                null,
+                List.of());
     }
 
     /** The only kind that releases before 0.13.0 know. They must not take another for it. */
@@ -95,12 +99,11 @@ record Ending(
     }
 
     /** Whether it is the close of an alert that had every call of that case. */
-    boolean hasClosedAllOf(Case called) {
+    boolean closesEveryCallOf(Case called) {
         return shown != null
-                && sensor.isEmpty()
-                && shown.isCall == called.isCall()
-                && shown.gist.includesAll(called.gist)
-                && shown.witnesses.haveAllOf(called.witnesses);
+                && (called.isOfficers() || called.made.hasSensors())
+                && closedKeys.containsAll(called.made.keys())
+                && shown.gist.includesAll(called.gist);
     }
 
     /** By its sensor's clock, however wrong, unless that has been put right since. */
@@ -162,7 +165,10 @@ record Ending(
     boolean repeats(Ending other) {
         boolean isOneCraft =
                 craft.place() == null || other.craft.place() == null || craft.match(other.craft) == Sighting.Match.SAME;
-        return isDatedAs(other) && isOneCraft && Arrays.equals(shownBytes(), other.shownBytes());
+        return isDatedAs(other)
+                && isOneCraft
+                && closedKeys.equals(other.closedKeys)
+                && Arrays.equals(shownBytes(), other.shownBytes());
     }
 
     private byte[] shownBytes() {
@@ -182,6 +188,9 @@ record Ending(
         if (shown != null) {
             sections.putSection(SHOWN, shown::write);
         }
+        if (!closedKeys.isEmpty()) {
+            sections.putSection(CLOSED_KEYS, body -> closedKeys.forEach(body::putLong));
+        }
         out.putBlob(sections.toBytes());
     }
 
@@ -197,6 +206,10 @@ record Ending(
                 : new Sighting(
                         identity, head.getVarint(), AlertCodec.place(sections, PLACE), heardMs, head.getFloat(), false);
         long saidMs = sections.has(SAID) ? sections.reader(SAID).getLong() : madeMs;
+        var closedKeys = new ArrayList<Long>();
+        for (ByteReader keys = sections.reader(CLOSED_KEYS); keys.remaining() > 0; ) {
+            closedKeys.add(keys.getLong());
+        }
         return new Ending(
                 identity,
                 craft,
@@ -204,7 +217,8 @@ record Ending(
                 saidMs,
                 madeMs,
                 heardMs,
-                sections.has(SHOWN) ? readShown(sections.reader(SHOWN)) : null);
+                sections.has(SHOWN) ? readShown(sections.reader(SHOWN)) : null,
+                closedKeys);
     }
 
     /** Takes the rest of the input. */

@@ -11,8 +11,12 @@ import harborwatch.model.alert.QueryCodec;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -29,6 +33,9 @@ final class Mail {
     private static final int MOST_SOUGHT_PLACES = 1_000;
 
     private static final int MOST_CALLS = 500;
+
+    /** One that is left out may leave a call with two alerts. */
+    private static final int MOST_KEYS = 20_000;
 
     /** A call for which the receiver may have another craft, and the craft that it has been taken for. */
     record MissedCall(Signal signal, String source, Sighting caller) {
@@ -52,12 +59,27 @@ final class Mail {
         private static final int CALLS = OTHER_ENDINGS + 3;
         private static final int OLD_ENDINGS = OTHER_ENDINGS + 4;
         private static final int SHARDS_TOLD = OTHER_ENDINGS + 5;
+        private static final int KEYS = OTHER_ENDINGS + 6;
+        private static final int WANTED_KEYS = OTHER_ENDINGS + 7;
+        private static final int TRACKLESS_KEYS = OTHER_ENDINGS + 8;
+        private static final int DISPUTED = OTHER_ENDINGS + 9;
 
         final int from;
         final List<Ending> endings = new ArrayList<>();
         final List<MissedCall> calls = new ArrayList<>();
         final Multimap<Long, Sighting> sought = LinkedHashMultimap.create();
         final Multimap<Long, Sighting> found = LinkedHashMultimap.create();
+
+        /** The sender's calls that are known only by their keys, each with the track that it seeks, or 0. */
+        final Map<Long, Long> keys = new LinkedHashMap<>();
+
+        /** The receiver's calls whose alerts belong with the sender, and those whose tracks the sender lacks. */
+        final Set<Long> wantedKeys = new LinkedHashSet<>();
+
+        final Set<Long> tracklessKeys = new LinkedHashSet<>();
+
+        /** Cancellations that have ended an alert, though one of the sender's craft may have sent them. */
+        final List<Ending> disputed = new ArrayList<>();
 
         /** Those from before the receiver was added. */
         final List<Ending> oldEndings = new ArrayList<>();
@@ -93,6 +115,15 @@ final class Mail {
             out.putSection(CALLS, body -> calls.forEach(call -> call.write(body)));
             out.putSection(OLD_ENDINGS, body -> oldEndings.forEach(one -> one.write(body)));
             out.putSection(SHARDS_TOLD, body -> body.putVarint(shardsTold));
+            out.putSection(
+                    KEYS,
+                    body -> keys.entrySet().stream()
+                            .skip(Math.max(0, keys.size() - MOST_KEYS))
+                            .forEach(one -> body.putLong(one.getKey()).putVarint(one.getValue())));
+            out.putSection(WANTED_KEYS, body -> wantedKeys.forEach(body::putLong));
+            out.putSection(TRACKLESS_KEYS, body -> tracklessKeys.forEach(body::putLong));
+            out.putSection(
+                    DISPUTED, body -> disputed.stream().limit(MOST_ENDINGS).forEach(one -> one.write(body)));
             return out.toBytes();
         }
 
@@ -125,7 +156,19 @@ final class Mail {
             if (sections.has(SHARDS_TOLD)) {
                 letter.shardsTold = sections.reader(SHARDS_TOLD).getVarintAsInt();
             }
+            for (ByteReader in = sections.reader(KEYS); in.remaining() > 0; ) {
+                letter.keys.put(in.getLong(), in.getVarint());
+            }
+            readKeys(sections.reader(WANTED_KEYS), letter.wantedKeys);
+            readKeys(sections.reader(TRACKLESS_KEYS), letter.tracklessKeys);
+            letter.disputed.addAll(Ending.readAll(sections.reader(DISPUTED)));
             return letter;
+        }
+
+        private static void readKeys(ByteReader in, Set<Long> into) {
+            while (in.remaining() > 0) {
+                into.add(in.getLong());
+            }
         }
 
         private static void readCraft(ByteReader identities, ByteReader places, Multimap<Long, Sighting> into) {

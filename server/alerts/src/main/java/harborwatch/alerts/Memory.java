@@ -11,6 +11,7 @@ import harborwatch.model.alert.AlertCommand.Restore;
 import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Recalled;
+import harborwatch.model.alert.Signal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,7 @@ record Memory(Tables tables, Canceller canceller) {
         Alert alert = restore.alert();
         Case restored = restore.itsCase().length == 0 ? guess(alert, nowMs) : Case.decode(restore.itsCase(), alert);
         restored.published = null;
+        restored.sought = null;
         restored.heardMs = alert.isStale() ? nowMs - Casualties.HOLD_MS : nowMs;
         if (restored.stands()) {
             // The case was read a moment after its alert.
@@ -49,7 +51,8 @@ record Memory(Tables tables, Canceller canceller) {
         if (restored.isActive() && alert.track() != 0) {
             restored.alert.track = 0;
             restored.alert.version++;
-            restored.trace.loseTrack();
+            restored.alert.isLost = false;
+            restored.trace.loseTrack(nowMs);
         }
         return restored;
     }
@@ -60,6 +63,10 @@ record Memory(Tables tables, Canceller canceller) {
         guessed.calledAs =
                 alert.identity() == null ? Identity.NONE : Identity.keyOf(TypedIdentity.inOneForm(alert.identity()));
         guessed.saidMs = guessed.stands() ? nowMs : alert.raisedMs();
+        if (alert.sensor() != null && alert.sensor().startsWith(Signal.OFFICER)) {
+            guessed.guessCall(alert.sensor(), alert.calledMs());
+        }
+        guessed.guessCalls();
         if (alert.on() == Cause.DISTRESS) {
             guessed.source = Objects.requireNonNullElse(alert.sensor(), "");
             if (guessed.isOpen() && !guessed.stands()) {

@@ -2,14 +2,18 @@ package harborwatch.alerts;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Degrees;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.Alert.Note;
 import harborwatch.model.alert.AlertCommand.Act;
 import harborwatch.model.alert.AlertCommand.Action;
 import harborwatch.model.alert.AlertDraft;
+import harborwatch.model.alert.Place;
+import harborwatch.model.alert.Signal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +22,12 @@ final class Notes {
     /** Of officers' notes, none of which is ever dropped: see {@link #hasRoomFor}. */
     private static final int MOST = 100;
 
-    /** Of the system's own, which a sender can cause without end. The oldest goes, unless it tells of a kind. */
+    /** Of the system's own, which a sender can cause without end. See {@link #worthOf} for which goes. */
     private static final int MOST_REMARKS = 100;
 
     private static final String OF_A_KIND = "The emergency ";
+    private static final String OF_A_PLACE = "A signal of ";
+    private static final String OF_AN_OFFICERS_PLACE = "An officer's call of ";
     private static final String SOME_DROPPED = "The system's oldest notes on this alert have made room for newer ones.";
 
     static final long RESENT_WITHIN_MS = 60_000;
@@ -116,6 +122,18 @@ final class Notes {
         var _ = remark(OF_A_KIND + news + ".", nowMs);
     }
 
+    void remarkOnPlace(Place place, long timeMs, boolean isOfficers, long nowMs) {
+        String text = String.format(
+                Locale.ROOT,
+                "%s%s gave the position %.4f, %.4f, within %.0f m.",
+                isOfficers ? OF_AN_OFFICERS_PLACE : OF_A_PLACE,
+                Raiser.dateOf(timeMs),
+                Degrees.fromE7(place.latE7()),
+                Degrees.fromE7(place.lonE7()),
+                place.errM());
+        var _ = remark(text, nowMs);
+    }
+
     void addRemark(String text, long nowMs) {
         alert.notes.add(new Note(Alert.SYSTEM, nowMs, text));
         List<Note> remarks = alert.notes.stream().filter(Notes::isSystems).toList();
@@ -123,12 +141,18 @@ final class Notes {
             remarks.stream()
                     .filter(note ->
                             !note.text().startsWith(OF_A_KIND) && !note.text().equals(SOME_DROPPED))
-                    .findFirst()
+                    .min(Comparator.comparingInt(note -> worthOf(note.text())))
                     .ifPresent(oldest -> {
                         alert.notes.remove(oldest);
                         var _ = remark(SOME_DROPPED, nowMs);
                     });
         }
+    }
+
+    /** The oldest of the least worth goes first. A drifting craft gives many positions, and nothing repeats an officer's call. */
+    private static int worthOf(String remark) {
+        boolean isOfficers = remark.startsWith(OF_AN_OFFICERS_PLACE) || remark.startsWith(Signal.OFFICER);
+        return isOfficers ? 2 : remark.startsWith(OF_A_PLACE) ? 0 : 1;
     }
 
     private static boolean isSystems(Note note) {

@@ -1,6 +1,7 @@
 package harborwatch.alerts;
 
 import harborwatch.alerts.Mail.MissedCall;
+import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
@@ -88,27 +89,30 @@ final class Queries {
         Signal signal = hear.signal();
         Sighting stated = hear.sighting();
         List<Craft> namesakes = Stream.concat(
-                        Stream.ofNullable(fleet.craft(hear.track())),
-                        Callers.namesakes(signal.identityKey(), fleet).stream())
+                        Stream.ofNullable(fleet.craft(signal.track())),
+                        Callers.namesakes(stated.identity(), fleet).stream())
                 .distinct()
                 .toList();
-        List<Case> known = cases.answeringTo(signal.identityKey());
-        if (mode == Mode.LOOK || (mode == Mode.IF_HERE && namesakes.isEmpty() && known.isEmpty())) {
-            Holding holding = holdingOf(
-                    known.stream().filter(one -> one.trace.fits(stated, fleet)).toList());
+        boolean isNamelessOfficers = signal.isOfficers() && stated.identity() == Identity.NONE;
+        List<Case> known = isNamelessOfficers ? List.of() : cases.answeringTo(stated.identity());
+        List<Case> own = signal.isOfficers() ? callers.boundTo(signal) : List.of();
+        List<Sighting> casualties = isNamelessOfficers ? List.of() : callers.casualties(stated, fleet);
+        if (mode == Mode.LOOK || (mode == Mode.IF_HERE && namesakes.isEmpty() && known.isEmpty() && own.isEmpty())) {
+            Holding holding =
+                    holdingOf(Stream.concat(own.stream(), known.stream().filter(one -> one.trace.fits(stated, fleet)))
+                            .toList());
             var finding = new Finding(
-                    null,
-                    holding,
-                    namesakes,
-                    callers.casualties(stated, fleet),
-                    known.stream().anyMatch(Case::stands));
+                    null, holding, namesakes, casualties, known.stream().anyMatch(Case::stands));
             return () -> finding;
         }
         if (signal.type() == Signal.Type.CANCELLATION) {
             return ruled(new Ruling(canceller.hear(signal, fleet, nowMs), null));
         }
         // Each craft that fits may be the one.
-        List<Sighting> candidates = stated.candidatesAmong(namesakes, callers.casualties(stated, fleet));
+        List<Sighting> candidates = hear.callersAmong(namesakes, casualties);
+        if (candidates.isEmpty() && (isNamelessOfficers || hear.mayNameASilentTrack())) {
+            return ruled(hearUntracked(hear, fleet, nowMs));
+        }
         List<Sighting> takenFor = candidates.isEmpty() ? List.of(signal.sighting()) : candidates;
         var rulings = new ArrayList<Ruling>();
         for (Sighting candidate : takenFor) {
@@ -123,10 +127,31 @@ final class Queries {
                 AlertOutcome.worstOf(rulings.stream().map(Ruling::outcome).toList()));
     }
 
+    /** For an officer's call that no craft is to be taken for, unless a silent shard has the track that it names. */
+    private Ruling hearUntracked(Hear hear, Fleet fleet, long nowMs) {
+        Signal signal = hear.signal();
+        var call = new Calls.Call(signal, signal.sighting(), 0, hear.sender(), false, hear.mayNameASilentTrack());
+        Ruling ruling = calls.hear(call, fleet, nowMs);
+        Case on = ruling.on();
+        if (call.awaitsTrack()
+                && on != null
+                && ruling.result() == Result.LISTED
+                && on.sought == null
+                && on.alert.track == 0) {
+            on.sought = new SoughtTrack(signal.track(), hear.silentShards(), nowMs);
+            cases.touch(on);
+        }
+        return ruling;
+    }
+
     /** If its caller is surely here, that is also where the sender's alert belongs. */
     void hear(MissedCall missed, int sender, Fleet fleet, long nowMs) {
-        hear(missed, fleet, nowMs);
         Sighting stated = missed.signal().sighting();
+        if (missed.signal().isOfficers() && stated.identity() == Identity.NONE) {
+            // A shard of 0.14.0 offers such a call to whatever is near.
+            return;
+        }
+        hear(missed, fleet, nowMs);
         callers.of(stated, fleet).stream()
                 .filter(caller -> stated.match(caller) == Match.SAME)
                 .forEach(caller -> mail.to(sender).found.put(stated.identity(), caller));
@@ -147,7 +172,7 @@ final class Queries {
 
     /** A call with no position, or from elsewhere, is also that of a namesake which is found only later. */
     void offerToNamesakes(Case called, Craft craft, Fleet fleet, long nowMs) {
-        for (Signal call : called.callsOfANamesakeOf(craft, fleet)) {
+        for (Signal call : called.callsOfANamesakeOf(craft, fleet, nowMs)) {
             var missed = new MissedCall(call, called.source, craft.sighting());
             hear(missed, fleet, nowMs);
             mail.toAll().forEach(letter -> letter.add(missed));
@@ -159,7 +184,7 @@ final class Queries {
         Sighting caller = candidate.place() == null ? signal.sighting() : candidate;
         Ruling ruling = calls.hear(new Calls.Call(signal, caller, track, source, false), fleet, nowMs);
         Case on = ruling.on();
-        boolean isNamedCall = signal.type() == Signal.Type.CALL && signal.identity() != null;
+        boolean isNamedCall = signal.type() == Signal.Type.CALL && signal.identity() != null && signal.track() == 0;
         if (on != null
                 && on.stands()
                 && !on.isStorm()

@@ -64,13 +64,14 @@ final class Raiser {
         Case raised = open(signal.emergency(), track, source, nowMs);
         raised.alert.identity = signal.identity();
         raised.alert.sensor = signal.sensor();
-        raised.trace.locate(signal.place(), signal.madeMs(), nowMs);
-        raised.quote(signal.sensor(), signal.text(), nowMs);
+        raised.made.add(signal);
+        raised.trace.locate(signal, nowMs);
+        raised.quote(signal, nowMs);
         raised.alert.priority = signal.priority();
         if (signal.type() == Signal.Type.MENTION) {
             raised.keepMention(signal);
         }
-        raised.calledAs = signal.identityKey();
+        raised.calledAs = signal.casualtyKey();
         raised.saidMs = signal.madeMs();
         raised.witnesses.add(signal, nowMs);
         long lateMinutes = (nowMs - signal.saidMs()) / MINUTE_MS;

@@ -85,6 +85,7 @@ final class Search {
     private List<Case> takersOf(@Nullable String sensor, Emergency kind, Sighting place, Fleet fleet) {
         return cases.matching(one -> one.stands()
                 && one.track != 0
+                && !one.isOfficers()
                 && one.witnesses.sensors().contains(sensor)
                 && one.gist.includes(kind)
                 && place.mayBe(one.trace.last(fleet).nameless()));
@@ -156,7 +157,7 @@ final class Search {
         return identity == Identity.NONE
                 ? List.of()
                 : cases.answeringTo(identity).stream()
-                        .filter(one -> seeks(one, nowMs))
+                        .filter(one -> seeks(one, nowMs) && one.sought == null)
                         .toList();
     }
 
@@ -215,7 +216,7 @@ final class Search {
         List<Case> seeking = all.stream()
                 .filter(one -> seeks(one, nowMs) || seeksABetter(one, fleet))
                 .toList();
-        boolean isUrgent = seeking.stream().anyMatch(one -> !one.alert.isStale);
+        boolean isUrgent = seeking.stream().anyMatch(one -> nowMs - one.heardMs < Casualties.HOLD_MS);
         if (!seeking.isEmpty() && nowMs - askedMs >= (isUrgent ? ASKS_EVERY_MS : ASKS_FOR_STALE_EVERY_MS)) {
             askedMs = nowMs;
             for (Letter letter : mail.toAll()) {

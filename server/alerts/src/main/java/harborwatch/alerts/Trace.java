@@ -2,15 +2,14 @@ package harborwatch.alerts;
 
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
-import harborwatch.model.Degrees;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Sighting.Match;
+import harborwatch.model.alert.Signal;
 import java.util.LinkedHashSet;
-import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,11 @@ final class Trace {
     /** A track's position is saved no more often than this. */
     private static final long FOLLOWS_EVERY_MS = 10_000;
 
+    /** Positions that are so close are one. */
+    private static final double ONE_PLACE_M = 50;
+
+    private static final double ONE_TYPED_PLACE_M = 10;
+
     private static final int MOST_NAMESAKES = 8;
     private static final int OFF_THE_SPOT = 2;
 
@@ -30,6 +34,9 @@ final class Trace {
 
     /** The time of the alert's position. */
     private long placeMs;
+
+    /** That of the call which gave it. */
+    int gravity;
 
     private @Nullable Sighting tracked;
 
@@ -70,12 +77,26 @@ final class Trace {
     }
 
     Match match(Sighting other, Fleet fleet) {
+        if (of.sought != null && other.track() != 0) {
+            return other.track() == of.sought.id ? Match.SAME : Match.OTHER;
+        }
         Sighting own = nearestTo(other, fleet);
         // A track that has been too far off does not become the craft just because time passes.
         Match match = own.match(namesakes.contains(other.track()) ? other.at(own.timeMs()) : other);
         // A craft that has had a track of its own is not taken for one that is merely near.
         boolean isOnlyNear = match == Match.UNKNOWN && of.track == 0 && tracked != null && other.track() != 0;
-        return isOnlyNear ? Match.OTHER : match;
+        boolean isOnlyNearAnOfficers = match == Match.UNKNOWN && of.isOfficers() && areTwoStatedPlaces(other);
+        return isOnlyNear || isOnlyNearAnOfficers ? Match.OTHER : match;
+    }
+
+    /** What it takes for an officer's call to join. */
+    boolean isSurely(Sighting other, Fleet fleet) {
+        Match match = match(other, fleet);
+        return match == Match.SAME || (match == Match.UNKNOWN && !areTwoStatedPlaces(other));
+    }
+
+    private boolean areTwoStatedPlaces(Sighting other) {
+        return of.track == 0 && other.track() == 0 && of.alert.place != null && other.place() != null;
     }
 
     boolean fits(Sighting other, Fleet fleet) {
@@ -125,28 +146,37 @@ final class Trace {
         return track != 0 && namesakes.size() < MOST_NAMESAKES && namesakes.add(track);
     }
 
-    /** Shows the better of a signal's position and the alert's. The other is noted, if the two disagree. */
-    void locate(@Nullable Place place, long timeMs, long nowMs) {
+    void locate(Signal signal, long nowMs) {
+        locate(signal.place(), signal.madeMs(), Gravity.ofPlace(signal), nowMs);
+    }
+
+    /** Shows the position of the graver call, or of two that are as grave the better. The other is noted, if the two disagree. */
+    private void locate(@Nullable Place place, long timeMs, int itsGravity, long nowMs) {
         Place shown = of.alert.place;
         if (place == null) {
             of.hasUnplacedCall = true;
             return;
         }
-        boolean isBetter = shown == null
-                || place.errM() - shown.errM() < AGEING_MPS * (timeMs - placeMs) / 1e3
-                || Case.isAhead(placeMs, nowMs);
-        if (shown != null && !isBorrowed && place.metresTo(shown) > Sighting.CALL_M) {
-            note(isBetter ? shown : place, isBetter ? placeMs : timeMs, nowMs);
+        if (shown != null && !isBorrowed) {
+            boolean isBetter =
+                    place.errM() - shown.errM() < AGEING_MPS * (timeMs - placeMs) / 1e3 || Case.isAhead(placeMs, nowMs);
+            if (itsGravity == gravity ? !isBetter || Gravity.isDatum(gravity) : itsGravity < gravity) {
+                if (place.metresTo(shown) > OtherPlaces.SAME_M) {
+                    OtherPlaces.add(of.alert.otherPlaces, place);
+                }
+                noteBeside(shown, place, timeMs, itsGravity, nowMs);
+                return;
+            }
+            if (place.metresTo(shown) > 0) {
+                OtherPlaces.add(of.alert.otherPlaces, shown);
+            }
+            noteBeside(place, shown, placeMs, gravity, nowMs);
         }
-        if (shown != null && !isBorrowed && place.metresTo(shown) > (isBetter ? 0 : OtherPlaces.SAME_M)) {
-            OtherPlaces.add(of.alert.otherPlaces, isBetter ? shown : place);
-        }
-        if (isBetter || isBorrowed) {
-            of.alert.place = place;
-            placeMs = timeMs;
-            isBorrowed = false;
-            namesakes.clear();
-        }
+        of.alert.place = place;
+        placeMs = timeMs;
+        gravity = itsGravity;
+        isBorrowed = false;
+        namesakes.clear();
     }
 
     /** Returns whether there is anything new to save. */
@@ -174,15 +204,25 @@ final class Trace {
         return isNews;
     }
 
-    /** With the track gone, only the alert says where the craft was last. */
-    void loseTrack() {
-        if (tracked != null && tracked.timeMs() > placeMs) {
-            if (of.alert.place != null && !isBorrowed) {
-                OtherPlaces.add(of.alert.otherPlaces, of.alert.place);
-            }
-            of.alert.place = tracked.place();
-            placeMs = tracked.timeMs();
+    /** With the track gone, only the alert says where the craft was last. The place where a person fell matters more. */
+    void loseTrack(long nowMs) {
+        Place last = tracked == null ? null : tracked.place();
+        if (tracked == null || last == null || tracked.timeMs() <= placeMs) {
+            return;
         }
+        Place shown = statedPlace();
+        if (shown != null && Gravity.isDatum(gravity)) {
+            OtherPlaces.add(of.alert.otherPlaces, last);
+            noteBeside(shown, last, tracked.timeMs(), Gravity.asSensors(gravity), nowMs);
+            return;
+        }
+        if (shown != null) {
+            OtherPlaces.add(of.alert.otherPlaces, shown);
+            noteBeside(last, shown, placeMs, gravity, nowMs);
+        }
+        of.alert.place = last;
+        placeMs = tracked.timeMs();
+        gravity = Gravity.asSensors(gravity);
     }
 
     /** For a track that was never its craft's. */
@@ -202,7 +242,7 @@ final class Trace {
     void absorb(Trace other, long nowMs) {
         other.of.alert.otherPlaces.forEach(box -> OtherPlaces.add(of.alert.otherPlaces, box));
         if (!other.isBorrowed) {
-            locate(other.of.alert.place, other.placeMs, nowMs);
+            locate(other.of.alert.place, other.placeMs, other.gravity, nowMs);
         }
         tracked = tracked == null ? other.tracked : tracked;
         of.hasUnplacedCall |= other.of.hasUnplacedCall;
@@ -218,15 +258,10 @@ final class Trace {
         return new Sighting(of.calledAs, of.track, of.alert.place, placeMs, Float.NaN, of.track == 0);
     }
 
-    private void note(Place place, long timeMs, long nowMs) {
-        String text = String.format(
-                Locale.ROOT,
-                "A signal of %s gave the position %.4f, %.4f, within %.0f m.",
-                Raiser.dateOf(timeMs),
-                Degrees.fromE7(place.latE7()),
-                Degrees.fromE7(place.lonE7()),
-                place.errM());
-        of.notes.remark(text, nowMs);
+    private void noteBeside(Place shown, Place other, long timeMs, int itsGravity, long nowMs) {
+        if (other.metresTo(shown) > (Gravity.isOfficers(itsGravity) ? ONE_TYPED_PLACE_M : ONE_PLACE_M)) {
+            of.notes.remarkOnPlace(other, timeMs, Gravity.isOfficers(itsGravity), nowMs);
+        }
     }
 
     void write(ByteWriter out) {

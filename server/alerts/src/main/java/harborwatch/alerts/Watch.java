@@ -31,6 +31,7 @@ import java.util.function.Supplier;
  *
  * <ol>
  *   <li>Every call has an alert, unless it is known to be over. Only a person closes one, or a merge with another.
+ *   <li>An officer's call is kept as it was made. Nearness never joins, moves or ends it, and neither does time or a cancellation.
  *   <li>One occurrence has one alert, whose version rises with each change.
  *   <li>A track shows an emergency only while its alert does.
  * </ol>
@@ -52,6 +53,7 @@ public final class Watch {
     private final Cases cases;
     private final Mail mail;
     private final Search search;
+    private final KeySearch keySearch;
     private final Raiser raiser;
     private final Endings endings;
     private final Briefing briefing;
@@ -88,6 +90,7 @@ public final class Watch {
         cases = new Cases(shard, tables, Table.CASES);
         mail = new Mail(shard, tables, shardCount);
         search = new Search(shard, cases, mail);
+        keySearch = new KeySearch(shard, cases, mail);
         raiser = new Raiser(cases, search, newIds);
         endings = new Endings(shard, tables);
         briefing = new Briefing(shard, tables, endings, mail, shardCount);
@@ -116,7 +119,7 @@ public final class Watch {
     public void resume(TrackRows tracks) {
         noteCasualties(tracks);
         cases.all().forEach(one -> unsettled.add(one.track));
-        cases.matching(one -> one.track == 0 && one.isActive()).forEach(casualties::noteAnchor);
+        cases.matching(one -> one.track == 0 && one.isActive()).forEach(one -> casualties.noteAnchor(one, steppedMs));
     }
 
     /** True while alerts have changes that no record has had room for. */
@@ -138,9 +141,12 @@ public final class Watch {
         List<Letter> letters = mail.take();
         for (Letter letter : letters) {
             letter.endings.forEach(ending -> canceller.take(ending, fleet, nowMs));
+            letter.endings.forEach(ending -> canceller.disputeIfANamesakes(ending, fleet, nowMs));
+            letter.disputed.forEach(cancellation -> canceller.withdraw(cancellation, nowMs));
             letter.calls.forEach(missed -> queries.hear(missed, letter.from, fleet, nowMs));
             briefing.read(letter);
             search.read(letter, fleet, nowMs);
+            keySearch.read(letter, fleet, nowMs);
         }
         arrivals.forEach(search::noteArrival);
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
@@ -157,6 +163,7 @@ public final class Watch {
         unsettled.forEach(track -> casualties.reconcile(track, answered.contains(track), fleet, nowMs));
         unsettled.clear();
         cases.unpublished().forEach(one -> search.holdBack(one, fleet, nowMs));
+        cases.unpublished().forEach(keySearch::announce);
 
         if (turn.versionSkip() > 0) {
             // A repair takes many records, and each alert skips in the first that has it.
@@ -213,9 +220,12 @@ public final class Watch {
     private List<Case> takeArrivals(Fleet fleet, long nowMs) {
         List<Case> arrivals = cases.takeArrivals();
         for (Case one : arrivals) {
-            casualties.noteAnchor(one);
+            casualties.noteAnchor(one, nowMs);
+            keySearch.lookHere(one, fleet, nowMs);
             search.lookHere(one, fleet, nowMs);
             canceller.catchUp(one, fleet, nowMs);
+            casualties.unite(keySearch.twinsOf(one), fleet, nowMs);
+            keySearch.announce(one);
             casualties.unite(search.peersOf(one, fleet, nowMs), fleet, nowMs);
         }
         return arrivals;
@@ -255,6 +265,7 @@ public final class Watch {
         reviewedMs = nowMs;
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
+            keySearch.lookHere(one, fleet, nowMs);
             search.lookHere(one, fleet, nowMs);
             Craft craft = one.stands() ? fleet.craft(one.track) : null;
             if (craft != null
@@ -271,7 +282,7 @@ public final class Watch {
                 one.heldUntilMs = 0;
                 cases.touch(one);
             }
-            boolean isStale = one.stands() && nowMs - one.heardMs >= Casualties.HOLD_MS;
+            boolean isStale = one.stands() && !one.isOfficers() && nowMs - one.heardMs >= Casualties.HOLD_MS;
             if (one.stands() && isStale != one.alert.isStale) {
                 one.alert.isStale = isStale;
                 cases.touchLazily(one);
@@ -281,6 +292,7 @@ public final class Watch {
             }
         }
         search.ask(open, fleet, nowMs);
+        keySearch.ask(open, nowMs);
         raiser.recount(open);
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;

@@ -8,6 +8,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.alert.Signal;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -82,13 +83,9 @@ final class Witnesses {
         return witness != null && witness.mayHave(call.saidMs());
     }
 
-    /** True if the others have a call, and each of their last is one of these. */
-    boolean haveAllOf(Witnesses others) {
-        return !others.bySensor.isEmpty()
-                && others.bySensor.entrySet().stream().allMatch(other -> {
-                    Witness own = bySensor.get(other.getKey());
-                    return own != null && own.dates.contains(other.getValue().saidMs());
-                });
+    /** The date of the last call of one of these sensors. */
+    long lastOf(String sensor) {
+        return Objects.requireNonNull(bySensor.get(sensor)).saidMs();
     }
 
     Set<String> sensors() {

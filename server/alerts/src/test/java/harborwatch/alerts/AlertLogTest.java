@@ -151,7 +151,9 @@ final class AlertLogTest {
         twin.mergesInto(ship);
         coast.step();
 
-        assertThat(coast.active().getFirst().notes()).hasSize(200);
+        assertThat(coast.active().getFirst().notes())
+                .filteredOn(note -> note.by().equals("north"))
+                .hasSize(200);
     }
 
     private static List<String> numbered(String text, int count) {

@@ -84,6 +84,7 @@ final class Coast {
     final class Ship {
         long id = ++lastId;
         int shard;
+        /** Empty if it has none. */
         final String identity;
         /** If set, it sends no identity, and has this one from a supervisor. */
         @Nullable
@@ -110,7 +111,9 @@ final class Coast {
         Observations reports(String sensor, Emergency signalled) {
             TrackedObservations applied = shards.get(shard).applied;
             int row = applied.rows().add(sensor, ++sequence, nowMs, place.latE7(), place.lonE7());
-            applied.rows().setIdentity(row, identity);
+            if (!identity.isEmpty()) {
+                applied.rows().setIdentity(row, identity);
+            }
             applied.rows().condition[row] = Condition.with(Condition.NONE, signalled);
             applied.tracks().add(id);
             emergency = emergency == Emergency.NONE ? signalled : emergency;
@@ -183,17 +186,21 @@ final class Coast {
                     Kind.VESSEL,
                     isUnconfirmed ? TrackRows.FLAG_UNCONFIRMED : 0);
             changes.setPosition(row, timeMs, place.latE7(), place.lonE7(), place.errM(), Float.NaN);
-            changes.setIdentity(row, Identity.keyOf(identity), identity);
+            changes.setIdentity(row, key(), identity.isEmpty() ? null : identity);
             changes.setVelocity(row, 0, northMps);
             changes.setCondition(row, Condition.with(Condition.NONE, emergency));
             return row;
         }
 
+        private long key() {
+            return identity.isEmpty() ? Identity.NONE : Identity.keyOf(identity);
+        }
+
         private Craft craft() {
             return new Craft(
                     id,
-                    given == null ? Objects.requireNonNullElse(label, identity) : given,
-                    given == null ? Identity.keyOf(identity) : Identity.NONE,
+                    given != null || identity.isEmpty() ? given : Objects.requireNonNullElse(label, identity),
+                    given == null ? key() : Identity.NONE,
                     emergency,
                     place,
                     0,

@@ -117,7 +117,7 @@ final class DistressSignalsTest {
         assertThat(coast.only().place()).isEqualTo(Coast.north(0));
         assertThat(coast.only().notes())
                 .filteredOn(note -> note.text().contains("gave the position"))
-                .hasSize(2);
+                .hasSize(3);
     }
 
     @Test
@@ -664,6 +664,66 @@ final class DistressSignalsTest {
         coast.pass(1_000);
 
         assertThat(coast.active()).isEmpty();
+    }
+
+    @Test
+    void aCloseEndsNoOtherCasualtysCallOfTheSameSensorAndDate() {
+        coast.tellAll(
+                0,
+                List.of(
+                        word(CALL, "dsc", null, Coast.north(0), 0),
+                        word(CALL, "dsc", SHIP, null, 0),
+                        word(CALL, "dsc", "mmsi:240000456", Coast.north(9_000), 0)));
+
+        act(Action.CLOSE, coast.active().getFirst());
+        coast.pass(1_000);
+
+        assertThat(coast.active()).map(Alert::identity).containsExactly(SHIP, "mmsi:240000456");
+    }
+
+    @Test
+    void twoShardsThatHaveRaisedOneNamelessCallEndUpWithOneAlert() {
+        Hear call = word(CALL, "phone", null, Coast.north(0), 0);
+        List.of(2, 0, 1).forEach(shard -> coast.tell(shard, call));
+
+        coast.pass(1_000);
+
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancellationThatFoundNoCraftEndsNoLateCallIfAnotherShardHasANamesake(boolean isReport) {
+        say(CANCELLATION, "dsc", 0);
+        coast.pass(5_000);
+        Ship caller = coast.ship(0, SHIP, 0);
+        coast.ship(1, SHIP, 14_000);
+
+        if (isReport) {
+            caller.reports("dsc", DISTRESS).setSignalTime(0, coast.nowMs - 10_000);
+        } else {
+            coast.tell(0, word(CALL, "dsc", SHIP, Coast.north(0), -10_000));
+        }
+        coast.pass(1_000);
+        caller.crossesTo(2);
+        coast.pass(1_000);
+
+        assertThat(coast.only()).matches(alert -> alert.isActive() && alert.track() == caller.id);
+        assertThat(caller.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
+    void aTextDoesNotMoveACall() {
+        sayAt(CALL, null, Coast.north(0), 0);
+
+        coast.tell(
+                0,
+                new Hear(
+                        new Signal(MENTION, NONE, "ais", null, coast.nowMs, coast.nowMs, Coast.north(170), "HELP"),
+                        "feed"));
+
+        assertThat(coast.only().place()).isEqualTo(Coast.north(0));
+        assertThat(coast.only().notes()).anyMatch(note -> note.text().contains("39.1015, 23.2000"));
     }
 
     @Test

@@ -183,7 +183,11 @@ final class WatchTest {
         assertThat(coast.active().getFirst().acknowledged())
                 .extracting(Alert.Mark::by)
                 .isEqualTo("south");
-        assertThat(coast.active().getFirst().notes()).map(Alert.Note::text).containsExactly("calling her");
+        assertThat(coast.active().getFirst().notes())
+                .map(Alert.Note::text)
+                .containsExactly(
+                        "calling her",
+                        "A signal of 2027-01-15T08:00:00Z gave the position 39.1000, 23.2000, within 100 m.");
         assertThat(coast.alerts.get(younger.id())).extracting(Alert::into).isEqualTo(older);
     }
 

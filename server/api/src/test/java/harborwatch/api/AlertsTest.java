@@ -320,7 +320,7 @@ final class AlertsTest {
                         .body())
                 .contains("needs sensor");
         assertThat(signals()).extracting(Signal::sensor).containsExactly("officer:desk");
-        assertThat(((AlertCommand.Hear) commands.getFirst()).track()).isEqualTo(0x7f);
+        assertThat(((AlertCommand.Hear) commands.getFirst()).signal().track()).isEqualTo(0x7f);
     }
 
     @Test

@@ -43,9 +43,6 @@ public final class CallEndpoint implements Endpoints {
 
     private static final List<String> KEYS =
             List.of("sensor", "identity", "emergency", "time", "age_ms", "lat", "lon", "err_m", "text", "track");
-    /** Before its name, as the sensor of a call that a person has entered. */
-    private static final String PERSON = "officer:";
-
     private static final String CANCELLED = "cancelled";
     private static final String MENTIONED = "mentioned";
     private static final String UNDATED = "undated";
@@ -84,7 +81,9 @@ public final class CallEndpoint implements Endpoints {
             JsonNode entry = entries.get(i);
             boolean isByPerson = isByPerson(entry, caller);
             isAudited |= isByPerson;
-            Signal signal = signalOf(entry, isByPerson ? PERSON + caller.name() : name(entry, "sensor"), nowMs);
+            Signal signal = isByPerson
+                    ? signalOf(entry, Signal.OFFICER + caller.name(), trackOf(entry), nowMs)
+                    : signalOf(entry, name(entry, "sensor"), 0, nowMs);
             if (!isByPerson && !caller.mayWriteAs(signal.sensor())) {
                 outcomes.set(i, "forbidden");
             } else if (!isByPerson && isMuted.test(signal.sensor())) {
@@ -93,7 +92,7 @@ public final class CallEndpoint implements Endpoints {
                 // It may have been held up, and its arrival would date it after the calls that were made meanwhile.
                 outcomes.set(i, UNDATED);
             } else {
-                commands.add(new AlertCommand.Hear(signal, caller.id(), List.of(), isByPerson ? trackOf(entry) : 0));
+                commands.add(new AlertCommand.Hear(signal, caller.id()));
             }
         }
         if (isAudited) {
@@ -143,7 +142,7 @@ public final class CallEndpoint implements Endpoints {
         });
     }
 
-    private static Signal signalOf(JsonNode entry, String sensor, long arrivalMs) {
+    private static Signal signalOf(JsonNode entry, String sensor, long track, long arrivalMs) {
         String label = name(entry, "emergency");
         Signal.Type type = switch (label) {
             case CANCELLED -> Signal.Type.CANCELLATION;
@@ -164,7 +163,8 @@ public final class CallEndpoint implements Endpoints {
                 milliseconds(entry, "time", latestMs),
                 latestMs,
                 place,
-                text);
+                text,
+                track);
     }
 
     private static Emergency emergencyOf(String label) {

@@ -291,7 +291,7 @@ paths:
                         type: string
                         maxLength: 128
                         description: A sensor needs it. A person leaves it out, and the call is then audited and signed `officer:NAME`.
-                      track: {type: string, description: 'In a person''s call, the caller''s track. If that has ended, the identity or position counts.'}
+                      track: {type: string, description: 'In a person''s call, the caller''s track, which is then the only one that it is taken for. If that has ended, the identity or position counts.'}
                       identity: {type: string, maxLength: 128, description: Needed unless there is a position.}
                       emergency: {type: string, description: 'As in an observation, `cancelled`, or `mentioned` for words that a person must judge.'}
                       time: {type: integer, format: int64, minimum: 0, description: 'When it was made. By this, a repeat is told from a new call. A cancellation needs it.'}
@@ -305,7 +305,7 @@ paths:
           description: >-
             One outcome for each call. `placed` has an alert at its craft's track, and `listed` one with no track. `over` has been
             cancelled or closed, or is a cancellation that is saved. `ambiguous` is a cancellation that ended nothing, since two
-            craft may have sent it, it may be older than the call, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
+            craft may have sent it, it may be older than the call, an officer entered the call, or its position fits no alarm of its identity. Only `full` must be sent again: its token has too
             many open alerts. If all are, the status is 429. `undated` is a cancellation with no `time`, which ends nothing. If all are, the
             status is 400.
           content:
@@ -336,7 +336,7 @@ components:
         other_track: {type: string, description: Of a pair.}
         other_identity: {type: string}
         other_name: {type: string}
-        sensor: {type: string, description: The one that raised it.}
+        sensor: {type: string, description: 'The one that raised it, or the officer who entered its gravest call.'}
         raised: {type: integer, format: int64}
         changed: {type: integer, format: int64}
         lat: {type: number}
@@ -344,7 +344,7 @@ components:
         err_m: {type: number}
         active: {type: boolean, description: 'Its condition still holds, for all that is known.'}
         stale: {type: boolean, description: Nothing has confirmed it for a long time.}
-        lost: {type: boolean, description: Its track has ended.}
+        lost: {type: boolean, description: Its track has ended. An officer's call stays active all the same.}
         doubt: {type: string, description: Why it may be false.}
         text: {type: string, description: The caller's own words.}
         count: {type: integer, format: int64, description: 'If it stands for a storm of them, how many.'}

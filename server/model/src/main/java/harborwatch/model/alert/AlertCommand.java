@@ -3,6 +3,7 @@ package harborwatch.model.alert;
 import com.google.common.primitives.Bytes;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
+import harborwatch.model.Identity;
 import harborwatch.model.Sections;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,20 +24,31 @@ public sealed interface AlertCommand {
      *
      * @param sender the id of the token that sent it. One sender cannot use up the room for alerts.
      * @param silentShards those that have not said whether they have its craft
-     * @param track the one that an officer has taken for the caller, or 0
      */
-    record Hear(Signal signal, String sender, List<Integer> silentShards, long track) implements AlertCommand {
-
-        public Hear(Signal signal, String sender, List<Integer> silentShards) {
-            this(signal, sender, silentShards, 0);
-        }
-
+    record Hear(Signal signal, String sender, List<Integer> silentShards) implements AlertCommand {
         public Hear(Signal signal, String sender) {
             this(signal, sender, List.of());
         }
 
         public Sighting sighting() {
-            return signal.sighting().on(track);
+            return signal.sighting().on(signal.track());
+        }
+
+        /** The craft that it is taken for. A track that it names is the only one, unless that is known to have ended. */
+        public List<Sighting> callersAmong(List<Craft> craft, List<Sighting> alerts) {
+            List<Sighting> named = craft.stream()
+                    .filter(one -> one.track() == signal.track())
+                    .map(Craft::sighting)
+                    .limit(1)
+                    .toList();
+            boolean isByNearness = signal.isOfficers() && signal.casualtyKey() == Identity.NONE;
+            return !named.isEmpty() || mayNameASilentTrack() || isByNearness
+                    ? named
+                    : signal.sighting().candidatesAmong(craft, alerts);
+        }
+
+        public boolean mayNameASilentTrack() {
+            return signal.track() != 0 && !silentShards.isEmpty();
         }
     }
 

@@ -53,7 +53,7 @@ public final class QueryCodec {
         var out = new ByteWriter();
         out.putSection(MODE, body -> body.putByte(query.mode().ordinal()));
         switch (query.command()) {
-            case Hear(Signal signal, String sender, List<Integer> silentShards, long track) -> {
+            case Hear(Signal signal, String sender, List<Integer> silentShards) -> {
                 out.putSection(HEAR, body -> {
                     body.putByte(signal.type().ordinal())
                             .putByte(signal.emergency().ordinal());
@@ -64,8 +64,8 @@ public final class QueryCodec {
                 if (!silentShards.isEmpty()) {
                     out.putSection(SILENT_SHARDS, body -> silentShards.forEach(body::putVarint));
                 }
-                if (track != 0) {
-                    out.putSection(TRACK, body -> body.putVarint(track));
+                if (signal.track() != 0) {
+                    out.putSection(TRACK, body -> body.putVarint(signal.track()));
                 }
                 AlertCodec.putText(out, IDENTITY, signal.identity());
                 AlertCodec.putPlace(out, PLACE, signal.place());
@@ -212,13 +212,13 @@ public final class QueryCodec {
                 sections.has(SAID) ? sections.reader(SAID).getLong() : madeMs,
                 in.getLong(),
                 AlertCodec.place(sections, PLACE),
-                text);
+                text,
+                sections.has(TRACK) ? sections.reader(TRACK).getVarint() : 0);
         var silentShards = new ArrayList<Integer>();
         for (ByteReader shards = sections.reader(SILENT_SHARDS); shards.remaining() > 0; ) {
             silentShards.add(shards.getVarintAsInt());
         }
-        long track = sections.has(TRACK) ? sections.reader(TRACK).getVarint() : 0;
-        return new Hear(signal, in.getString(), silentShards, track);
+        return new Hear(signal, in.getString(), silentShards);
     }
 
     private static void write(Craft craft, ByteWriter out) {

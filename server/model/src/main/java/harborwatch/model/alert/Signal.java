@@ -1,5 +1,7 @@
 package harborwatch.model.alert;
 
+import com.google.common.hash.Hashing;
+import harborwatch.model.ByteWriter;
 import harborwatch.model.Condition;
 import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param saidMs when it was made: by its sender's clock if that states a time, and else {@code latestMs}
  * @param latestMs when it reached the cluster, less the age that it states. No clock but the cluster's comes into this.
  * @param text the words, if it came as a text
+ * @param track the one that an officer has taken for the caller, or 0
  */
 public record Signal(
         Type type,
@@ -26,7 +29,11 @@ public record Signal(
         long saidMs,
         long latestMs,
         @Nullable Place place,
-        @Nullable String text) {
+        @Nullable String text,
+        long track) {
+    /** Before a person's name, as the sensor of a call that they have entered. */
+    public static final String OFFICER = "officer:";
+
     /** A shard raises the alert itself if a neighbour has not taken its report for so long. */
     public static final long STALLED_MS = 2_000;
 
@@ -46,6 +53,18 @@ public record Signal(
             throw new IllegalArgumentException(
                     "a signal needs an identity or a place, and an emergency only if it is a call: " + type);
         }
+    }
+
+    public Signal(
+            Type type,
+            Emergency emergency,
+            String sensor,
+            @Nullable String identity,
+            long saidMs,
+            long latestMs,
+            @Nullable Place place,
+            @Nullable String text) {
+        this(type, emergency, sensor, identity, saidMs, latestMs, place, text, 0);
     }
 
     /** That of a report which reached the cluster by {@code nowMs}. */
@@ -83,9 +102,35 @@ public record Signal(
                 : text != null && TroubleWords.areIn(text) ? Priority.WARNING : Priority.CAUTION;
     }
 
+    public boolean isOfficers() {
+        return type != Type.CANCELLATION && sensor.startsWith(OFFICER);
+    }
+
+    /** Equal for a call and its resends. One for a track may be sent again with that track's newer position. */
+    public long key() {
+        byte[] stated = ByteWriter.bytesOf(out -> {
+            out.putByte(emergency.ordinal()).putString(sensor).putLong(saidMs).putVarint(track);
+            out.putLong(identityKey()).putString(text == null ? "" : text);
+            if (place != null && track == 0) {
+                out.putInt(place.latE7()).putInt(place.lonE7());
+            }
+        });
+        return Hashing.farmHashFingerprint64().hashBytes(stated).asLong();
+    }
+
+    /** The identity of its casualty. That of a person overboard is not the ship's, which sails on from where they fell. */
+    public long casualtyKey() {
+        boolean hasLeftTheShip = isOfficers()
+                && emergency == Emergency.MAN_OVERBOARD
+                && place != null
+                && track == 0
+                && Emergency.ofBeacon(identityKey()) == Emergency.NONE;
+        return hasLeftTheShip ? Identity.NONE : identityKey();
+    }
+
     /** By its own word. */
     public Sighting sighting() {
-        return new Sighting(identityKey(), 0, place, madeMs(), Float.NaN, type != Type.CANCELLATION);
+        return new Sighting(casualtyKey(), 0, place, madeMs(), Float.NaN, type != Type.CANCELLATION);
     }
 
     /** {@link Identity#NONE} if it has none. */

@@ -1,6 +1,7 @@
 package harborwatch.stream.gateway;
 
 import harborwatch.model.Cells;
+import harborwatch.model.Identity;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertCommand;
 import harborwatch.model.alert.AlertCommand.Act;
@@ -207,30 +208,35 @@ final class CommandDispatch {
         Predicate<Finding> showsIt = finding -> !cancels
                 && finding.craft().stream()
                         .filter(Craft::isOnScreen)
+                        .filter(craft -> signal.track() == 0 || craft.track() == signal.track())
                         .map(craft -> stated.match(craft.sighting()))
                         .anyMatch(match -> signal.place() != null ? match == Match.SAME : match != Match.OTHER);
         return askAll(new Query(hear, Mode.LOOK), showsIt, STRAGGLERS_MS, patience)
                 .thenCompose(findings -> {
-                    List<Sighting> callers = stated.candidatesAmong(
-                            findings.values().stream()
-                                    .flatMap(finding -> finding.craft().stream())
-                                    .toList(),
-                            findings.values().stream()
-                                    .flatMap(finding -> finding.casualties().stream())
-                                    .toList());
+                    List<Integer> silent = shardsBesides(findings.keySet());
+                    List<Sighting> callers = new Hear(signal, hear.sender(), silent)
+                            .callersAmong(
+                                    findings.values().stream()
+                                            .flatMap(finding -> finding.craft().stream())
+                                            .toList(),
+                                    findings.values().stream()
+                                            .flatMap(finding -> finding.casualties().stream())
+                                            .toList());
                     if (cancels && callers.size() > 1) {
                         return done(AlertOutcome.of(Result.AMBIGUOUS));
                     }
                     List<Integer> holders = holdersOf(findings, callers);
                     boolean isLeaving = !holding(findings, Holding.LEAVING).isEmpty();
-                    List<Integer> silent = silentIn(findings);
                     boolean isSure = cancels
                             ? wasMissed && !isLeaving && silent.isEmpty()
                             : impatient.isDone() || (!isLeaving && (wasMissed || !holders.isEmpty()));
                     if (!isSure || findings.isEmpty()) {
                         return after(isLeaving ? RETRY_MS : 0).thenCompose(_ -> hear(hear, !isLeaving));
                     }
-                    var told = new Hear(signal, hear.sender(), silent, hear.track());
+                    // Should a named track leave its shard meanwhile, it is not to be taken for one that has ended.
+                    boolean hasNamedTrack = signal.track() != 0
+                            && callers.stream().anyMatch(caller -> caller.track() == signal.track());
+                    var told = new Hear(signal, hear.sender(), hasNamedTrack ? shardsBesides(holders) : silent);
                     int home = homeOf(signal);
                     CompletableFuture<AlertOutcome> heard = holders.isEmpty()
                             ? at(findings.containsKey(home) ? home : findings.firstKey(), told)
@@ -241,9 +247,9 @@ final class CommandDispatch {
                 });
     }
 
-    private List<Integer> silentIn(SortedMap<Integer, Finding> findings) {
+    private List<Integer> shardsBesides(Collection<Integer> some) {
         return IntStream.range(0, shards())
-                .filter(shard -> !findings.containsKey(shard))
+                .filter(shard -> !some.contains(shard))
                 .boxed()
                 .toList();
     }
@@ -277,7 +283,7 @@ final class CommandDispatch {
         return directory
                 .cells()
                 .ownerOf(
-                        signal.identity() == null
+                        signal.casualtyKey() == Identity.NONE
                                 ? Objects.requireNonNull(signal.place()).leaf()
                                 : Cells.leafFor(signal.identityKey()));
     }

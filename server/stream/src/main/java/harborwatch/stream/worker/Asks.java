@@ -85,7 +85,7 @@ final class Asks {
                     AlertCommand.Remember _ -> false;
             case Hear hear ->
                 (hear.signal().identity() != null && hasCaller(transfer, hear))
-                        || hasTrack(transfer.tracks(), hear.track());
+                        || hasTrack(transfer.tracks(), hear.signal().track());
         };
     }
 

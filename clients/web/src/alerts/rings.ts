@@ -1,0 +1,34 @@
+/** The places of calls that no track's symbol shows. */
+import type { LonLat } from '../geo/mercator';
+import type { Alert } from '../server/shapes';
+import { officerOf } from '../ui/alert-words';
+
+const LONGEST_LABEL = 40;
+
+export interface Ring {
+  place: LonLat;
+  name: string;
+  isGrave: boolean;
+}
+
+/** A call with a track has one too if an officer gave its place, or a person fell there. The track may not be the casualty. */
+function ringsOf(alert: Alert): Ring[] {
+  const { on, track, lost, emergency, priority, lon, lat } = alert;
+  if (on !== 'distress' || lon === undefined || lat === undefined) return [];
+  const isTracked = track !== undefined && !lost;
+  if (isTracked && !officerOf(alert) && emergency !== 'man_overboard') return [];
+  const words = isTracked ? 'reported here' : (alert.text?.slice(0, LONGEST_LABEL) ?? alert.name ?? alert.identity);
+  const name = `${emergency?.replaceAll('_', ' ').toUpperCase() ?? ''} ${words ?? ''}`.trim();
+  return [{ place: [lon, lat], name, isGrave: priority !== 'caution' }];
+}
+
+const stands = ({ active, lost }: Alert) => active || lost;
+
+export const ringsNow = (open: Alert[]) => open.filter(stands).flatMap(ringsOf);
+
+/** From the last version of each alert. One that is closed does not say whether it was cancelled before. */
+export const ringsAt = (past: Alert[], timeMs: number) =>
+  past
+    .filter((alert) => alert.raised <= timeMs)
+    .filter((alert) => timeMs <= (alert.closed_by?.time ?? (stands(alert) ? Infinity : (alert.changed ?? Infinity))))
+    .flatMap(ringsOf);

@@ -1,0 +1,100 @@
+package harborwatch.alerts;
+
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
+import harborwatch.model.alert.QueryCodec;
+import harborwatch.model.alert.Signal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+
+/** A case's calls as they were made: those of officers whole, and the newest of the sensors' by {@link Signal#key}. */
+final class MadeCalls {
+    private static final int MOST_ENTERED = 32;
+    private static final int MOST_HEARD = 16;
+
+    private final SequencedMap<Long, Signal> entered = new LinkedHashMap<>(0);
+    private final SequencedSet<Long> heard = new LinkedHashSet<>(0);
+
+    void add(Signal call) {
+        if (!call.isOfficers()) {
+            addHeard(call.key());
+        } else if (entered.putIfAbsent(call.key(), call) == null && entered.size() > MOST_ENTERED) {
+            entered.values().stream()
+                    .min(Comparator.comparingInt(Gravity::ofWords))
+                    .ifPresent(least -> entered.remove(least.key()));
+        }
+    }
+
+    void addHeard(long key) {
+        if (heard.add(key) && heard.size() > MOST_HEARD) {
+            heard.removeFirst();
+        }
+    }
+
+    void addAll(MadeCalls others) {
+        others.entered.values().forEach(this::add);
+        others.heard.forEach(this::addHeard);
+    }
+
+    /** Gives up the officers' calls that only an identity has brought here. */
+    void handOver(long identity, MadeCalls to) {
+        var theirs = new ArrayList<>(entered.values());
+        theirs.removeIf(call -> call.track() != 0 || call.identityKey() != identity);
+        theirs.forEach(to::add);
+        entered.values().removeAll(theirs);
+    }
+
+    boolean hasOfficers() {
+        return !entered.isEmpty();
+    }
+
+    boolean hasSensors() {
+        return !heard.isEmpty();
+    }
+
+    boolean hasOfficersBeyond(MadeCalls others) {
+        return !others.entered.keySet().containsAll(entered.keySet());
+    }
+
+    boolean has(long key) {
+        return entered.containsKey(key) || heard.contains(key);
+    }
+
+    boolean names(long track) {
+        return track != 0 && entered.values().stream().anyMatch(call -> call.track() == track);
+    }
+
+    Collection<Signal> officers() {
+        return entered.values();
+    }
+
+    Collection<Long> officersKeys() {
+        return entered.keySet();
+    }
+
+    List<Long> keys() {
+        return Stream.concat(entered.keySet().stream(), heard.stream()).toList();
+    }
+
+    void write(ByteWriter out) {
+        out.putVarint(entered.size());
+        entered.values().forEach(call -> out.putBlob(QueryCodec.encode(call)));
+        heard.forEach(out::putLong);
+    }
+
+    void read(ByteReader in) {
+        for (int left = in.getCount(); left > 0; left--) {
+            add(QueryCodec.decodeSignal(in.getBlob()));
+        }
+        while (in.remaining() > 0) {
+            heard.add(in.getLong());
+        }
+    }
+}
