@@ -8,7 +8,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -25,6 +28,10 @@ public final class ClusterClock implements ClusterTime {
     private static final Logger log = LoggerFactory.getLogger(ClusterClock.class);
     private static final long AGREE_WITHIN_MS = 2_000;
     private static final int ENOUGH_CLOCKS = 3;
+    /** A node whose word is older than this is asked whether its clock has been set back. */
+    private static final long ASK_FROM_MS = 100;
+    /** How far two clocks may drift apart while a best reading is trusted: 500 parts in a million, as in NTP. */
+    private static final long DRIFT_MS = 5;
     // Counted in reviews, so that a pause of this process ages nothing.
     private static final int REVIEWS_TO_TRUST_BEST_READING = 50;
     private static final int REVIEWS_TO_TRUST_A_STEP = 5;
@@ -40,7 +47,7 @@ public final class ClusterClock implements ClusterTime {
     private record Time(long offsetMs, Basis basis) {}
 
     /**
-     * A node's newest word, and its wall clock's offset by its least delayed word of late.
+     * A node's newest word, and its wall clock's offset by its least delayed word.
      *
      * @param isSteady false while this is its only word of late
      */
@@ -53,6 +60,7 @@ public final class ClusterClock implements ClusterTime {
     private final LongSupplier wallMs;
     private final LongSupplier monotonicMs;
     private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Set<Integer> seemSetBack = new TreeSet<>();
     private final ReportTimes reports = new ReportTimes();
     private volatile Time time = new Time(0, Basis.NONE);
     private volatile long reviews;
@@ -118,22 +126,48 @@ public final class ClusterClock implements ClusterTime {
         return peer == null ? 0 : peer.offsetMs() + monotonicMs.getAsLong() - wallMs.getAsLong();
     }
 
-    /** Word that was held up looks like a slow clock, so it counts only if the clock has visibly been set back. */
+    /** Word that was held up, or overtaken, looks just like a clock that was set back. Only an answer tells them apart. */
     synchronized void hear(int node, ClockNews news) {
+        long offsetMs = news.wallMs() - monotonicMs.getAsLong();
+        Peer last = peers.get(node);
+        if (last == null || offsetMs >= last.offsetMs()) {
+            take(node, news, offsetMs, reviews);
+            return;
+        }
+        if (last.offsetMs() - offsetMs > ASK_FROM_MS) {
+            seemSetBack.add(node);
+        }
+        if (!agree(offsetMs, last.offsetMs())) {
+            return;
+        }
+        if (reviews - last.measuredInReview() < REVIEWS_TO_TRUST_BEST_READING) {
+            take(node, news, last.offsetMs(), last.measuredInReview());
+        } else {
+            take(node, news, Math.max(offsetMs, last.offsetMs() - DRIFT_MS), reviews);
+        }
+    }
+
+    /** The nodes that should now be asked for their {@link #news}. Each is given once for what it has said so far. */
+    synchronized List<Integer> takeNodesToAsk() {
+        List<Integer> nodes = List.copyOf(seemSetBack);
+        seemSetBack.clear();
+        return nodes;
+    }
+
+    /** The node read its clock between the question and now. A slow answer says little, so the reading moves only as far as it must. */
+    synchronized void hearAnswer(int node, ClockNews news, long askedAtMs) {
+        long lastMs = Objects.requireNonNull(peers.get(node)).offsetMs();
+        long leastMs = news.wallMs() - monotonicMs.getAsLong();
+        take(node, news, Math.clamp(lastMs, leastMs, news.wallMs() - askedAtMs), reviews);
+    }
+
+    private void take(int node, ClockNews news, long offsetMs, long measuredInReview) {
         long nowMs = monotonicMs.getAsLong();
-        long offsetMs = news.wallMs() - nowMs;
         Peer last = peers.get(node);
         boolean isSteady = last != null
                 && nowMs - last.heardAtMs() < Gossip.DOWN_AFTER_MS
                 && (last.isSteady() || news.wallMs() != last.news().wallMs());
-        if (last != null
-                && offsetMs < last.offsetMs()
-                && news.wallMs() >= last.news().wallMs()
-                && reviews - last.measuredInReview() < REVIEWS_TO_TRUST_BEST_READING) {
-            peers.put(node, new Peer(news, nowMs, last.offsetMs(), last.measuredInReview(), isSteady));
-        } else {
-            peers.put(node, new Peer(news, nowMs, offsetMs, reviews, isSteady));
-        }
+        peers.put(node, new Peer(news, nowMs, offsetMs, measuredInReview, isSteady));
         if (inDoubt || time.basis() == Basis.NONE) {
             decide();
         }
@@ -144,6 +178,10 @@ public final class ClusterClock implements ClusterTime {
         members = memberCount;
         reviews = reviews + 1;
         decide();
+        return news();
+    }
+
+    synchronized ClockNews news() {
         long nowMs = monotonicMs.getAsLong();
         var seen = reports.reading();
         return new ClockNews(
@@ -218,13 +256,22 @@ public final class ClusterClock implements ClusterTime {
         return time.basis() == Basis.NONE ? new Time(slow, Basis.DEFAULT) : time;
     }
 
-    /** This node's first. One that has just started learns it from the others. */
+    /** This node's first. One that has just started learns it from any other. One that has a time gives way only to most. */
     private List<Time> agreedEarlier(List<Peer> live) {
         var times = new ArrayList<Time>(time.basis() == Basis.CLOCKS ? List.of(time) : List.of());
         live.stream()
                 .filter(peer -> peer.news().agreedMs() != 0)
                 .forEach(peer -> times.add(new Time(peer.offsetOf(peer.news().agreedMs()), Basis.CLOCKS)));
-        return times;
+        if (time.basis() != Basis.CLOCKS) {
+            return times;
+        }
+        List<Time> ofMost = times.stream()
+                .filter(one -> times.stream()
+                                .filter(other -> agree(one.offsetMs(), other.offsetMs()))
+                                .count()
+                        > (live.size() + 1) / 2)
+                .toList();
+        return ofMost.isEmpty() ? List.of(time) : ofMost;
     }
 
     /** The median among the nodes that saw reports last. */

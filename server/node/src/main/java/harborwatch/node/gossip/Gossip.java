@@ -5,6 +5,8 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.model.ByteReader;
+import harborwatch.model.ByteWriter;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
 import harborwatch.node.gossip.Heartbeat.Claim;
@@ -39,6 +41,7 @@ public final class Gossip {
 
     private static final String CHANNEL = Lane.HEARTBEAT.channel("gossip");
     private static final String ECHO = Lane.HEARTBEAT.channel("echo");
+    private static final String CLOCK = Lane.HEARTBEAT.channel("clock");
     private static final long ECHO_EVERY_MS = 1_000;
     /** Until its leaders have heard too. A handover that they refused would count against it. */
     private static final long UNFIT_AFTER_SLOW_MS = 2_500;
@@ -98,6 +101,11 @@ public final class Gossip {
         startedAtMs = monotonicMs.getAsLong();
         peers.listen(CHANNEL, (from, bytes) -> onDigest(from, Digest.decode(bytes)));
         peers.respond(ECHO, (_, bytes) -> CompletableFuture.completedFuture(bytes));
+        peers.respond(CLOCK, (_, _) -> {
+            var out = new ByteWriter();
+            clock.news().write(out);
+            return CompletableFuture.completedFuture(out.view());
+        });
     }
 
     public ClusterDirectory directory() {
@@ -177,6 +185,7 @@ public final class Gossip {
         ClusterState state = copy.get();
         ClockNews time = clock.review(
                 state.version() > 0 ? new Part(state.topology(), this::isUp).clocksThatCount() : nodes.size() + 1);
+        clock.takeNodesToAsk().forEach(this::askTheTime);
         var recipients = new TreeSet<>(heartbeat.essentials().equals(announced) ? neighbours : nodes);
         announced = heartbeat.essentials();
         List<Integer> askers = List.copyOf(owedReply);
@@ -308,6 +317,12 @@ public final class Gossip {
             long nowMs = monotonicMs.getAsLong();
             pace.onRoundTrip(node, nowMs - sentAtMs, nowMs);
         });
+    }
+
+    private void askTheTime(int node) {
+        long askedAtMs = monotonicMs.getAsLong();
+        var _ = peers.request(node, CLOCK, ByteBuffer.allocate(0), DOWN_AFTER_MS)
+                .thenAccept(answer -> clock.hearAnswer(node, ClockNews.read(new ByteReader(answer)), askedAtMs));
     }
 
     private boolean isStarved(int node) {

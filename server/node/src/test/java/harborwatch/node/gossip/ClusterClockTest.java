@@ -1,11 +1,16 @@
 package harborwatch.node.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import harborwatch.model.Observations;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +20,8 @@ final class ClusterClockTest {
     private static final long EIGHT_DAYS_MS = 8 * 24 * HOUR_MS;
 
     private final Map<Integer, ClusterClock> running = new TreeMap<>();
-    private final long[] errorsMs = new long[4];
+    private final Map<ClusterClock, LongSupplier> monotonicMs = new HashMap<>();
+    private final long[] errorsMs = new long[8];
     private long trueTimeMs = 1_799_100_000_000L;
 
     @ParameterizedTest
@@ -119,6 +125,58 @@ final class ClusterClockTest {
         assertThat(node(1).nowMs()).isEqualTo(trueTimeMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void wordsFromBeforeAPauseThatAreOvertakenTurnNothingBack(int overtaken) {
+        start(1, 2, 3, 4, 5, 6, 7);
+        report(2, 0);
+        pass(1000);
+        List<ClockNews> old =
+                running.values().stream().map(clock -> clock.review(7)).toList();
+        trueTimeMs += 38_000;
+        pass(400);
+
+        for (int peer = 2; peer < 2 + overtaken; peer++) {
+            node(1).hear(peer, old.get(peer - 1));
+        }
+        running.keySet().forEach(node -> report(node, -38_000));
+        node(1).review(7);
+
+        assertEveryNodeIsOffBy(0);
+    }
+
+    @Test
+    void onePeersTimeAndABacklogDoNotOverruleClocksThatAgree() {
+        start(1, 2, 3);
+        pass(1000);
+        report(1, -38_000);
+
+        node(1).hear(2, new ClockNews(trueTimeMs, trueTimeMs - 38_000, 0, 0));
+        node(1).review(3);
+
+        assertEveryNodeIsOffBy(0);
+    }
+
+    @Test
+    void aNodeThatHearsEverythingLaterAndLaterKeepsItsTime() {
+        start(1, 2, 3);
+        report(2, 0);
+        pass(1000);
+        var underWay = new ArrayDeque<List<ClockNews>>();
+
+        for (int beat = 0; beat < 600; beat++) {
+            trueTimeMs += Gossip.BEAT_EVERY_MS;
+            underWay.add(List.of(node(2).news(), node(3).news()));
+            if (beat % 10 != 0) {
+                List<ClockNews> late = underWay.remove();
+                node(1).hear(2, late.getFirst());
+                node(1).hear(3, late.getLast());
+            }
+            node(1).review(3);
+            assertThat(node(1).nowMs()).isCloseTo(trueTimeMs, within(100L));
+        }
+    }
+
     @Test
     void aFirstWordThatWasHeldUpIsNoMiddleClock() {
         errorsMs[2] = -HOUR_MS;
@@ -178,16 +236,28 @@ final class ClusterClockTest {
         for (long passed = 0; passed < ms; passed += Gossip.BEAT_EVERY_MS) {
             trueTimeMs += Gossip.BEAT_EVERY_MS;
             for (int from : running.keySet()) {
-                ClockNews news = node(from).review(3);
+                ClockNews news = node(from).review(running.size() > 3 ? 7 : 3);
                 running.keySet().stream().filter(to -> to != from).forEach(to -> node(to).hear(from, news));
             }
+            running.values().forEach(this::askAround);
+        }
+    }
+
+    private void askAround(ClusterClock clock) {
+        for (int asked : clock.takeNodesToAsk()) {
+            clock.hearAnswer(
+                    asked,
+                    node(asked).news(),
+                    Objects.requireNonNull(monotonicMs.get(clock)).getAsLong());
         }
     }
 
     private void start(int... nodes) {
         for (int node : nodes) {
             long bootMs = trueTimeMs - node * 1000L;
-            running.put(node, new ClusterClock(() -> trueTimeMs + errorsMs[node], () -> trueTimeMs - bootMs));
+            LongSupplier sinceBoot = () -> trueTimeMs - bootMs;
+            running.put(node, new ClusterClock(() -> trueTimeMs + errorsMs[node], sinceBoot));
+            monotonicMs.put(node(node), sinceBoot);
         }
     }
 
