@@ -82,6 +82,43 @@ class AreaViewTest {
         fresh.assertShows(cluster.world);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSnapshotThatIsOlderThanTheTailFillsANewAreaAtTheFirstAttempt(long seed) {
+        cluster = new FakeCluster(seed, SHARDS);
+        cluster.world.tracksPerShard = 60;
+        cluster.world.stepE7 = 400_000;
+        cluster.world.movesOnArrival = true;
+        var open = new Screen(cluster.node(4), new ViewQuery(square(0, 0), true, true));
+        cluster.run(1_000);
+        cluster.snapshotTakesMs = 1_800;
+
+        var fresh = new Screen(cluster.node(4), new ViewQuery(square(0, 1), true, true));
+        cluster.run(2_200);
+        assertThat(fresh.frame.staleShards()).isEmpty();
+        cluster.settle();
+
+        open.assertShows(cluster.world);
+        fresh.assertShows(cluster.world);
+        assertReadsExactly(cluster.node(4), square(0, 1));
+    }
+
+    @Test
+    void anOpenScreenWaitsForNothingInBulkEvenAfterItHasMissedSomeNews() {
+        var open = new Screen(cluster.node(4), new ViewQuery(square(0, 0), true, true));
+        cluster.run(1_000);
+        cluster.node(4).isBulkStuck = true;
+
+        cluster.run(1_000);
+        cluster.node(4).isFrozen = true;
+        cluster.run(2_500);
+        cluster.node(4).isFrozen = false;
+        cluster.run(500);
+        cluster.settle();
+
+        open.assertShows(cluster.world);
+    }
+
     @Test
     void aSnapshotBringsOnlyTheAreaThatIsRead() {
         cluster.world.tracksPerShard = 1_000;

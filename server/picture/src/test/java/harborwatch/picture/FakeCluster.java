@@ -175,6 +175,9 @@ final class FakeCluster implements Directory {
 
         boolean isCutOff;
         boolean isFrozen;
+        /** Its links are so full of exports that only news gets an answer. */
+        boolean isBulkStuck;
+
         long logStartsAtIndex;
 
         private final int id;
@@ -266,6 +269,11 @@ final class FakeCluster implements Directory {
 
         @Override
         public CompletableFuture<ByteBuffer> request(int to, String channel, ByteBuffer request, long timeoutMs) {
+            return isBulkStuck ? new CompletableFuture<>() : requestNews(to, channel, request, timeoutMs);
+        }
+
+        @Override
+        public CompletableFuture<ByteBuffer> requestNews(int to, String channel, ByteBuffer request, long timeoutMs) {
             if (channel.equals("picture")) {
                 askedAbout.add((int) request.get(2));
             }

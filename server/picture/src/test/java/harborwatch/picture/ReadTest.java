@@ -192,6 +192,31 @@ class ReadTest {
     }
 
     @Test
+    void inALargeClusterAnOpenViewFollowsACellThatMovesUnknownToTheNode() {
+        cluster = new FakeCluster(1, 40);
+        cluster.world.handsOver = false;
+        cluster.world.tracksPerShard = 60;
+        cluster.run(100);
+        cluster.settle();
+        var box = Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1);
+        Set<Integer> around = shardsReadFor(box);
+        int far = IntStream.range(0, 40)
+                .filter(shard -> !around.contains(shard))
+                .findFirst()
+                .orElseThrow();
+        long cell = cluster.cells().cellAround(Cells.leafAt(World.LAT, cluster.world.centreLon));
+        var screen = new Screen(cluster.node(1), new ViewQuery(box, true, true));
+        cluster.run(5_000);
+
+        cluster.world.shards.get(cluster.cells().ownerOfWhole(cell)).ownership =
+                cluster.cells().assign(cell, far);
+        cluster.run(1_000);
+
+        assertThat(screen.shown().keySet())
+                .anyMatch(id -> cluster.world.shards.get(far).tracks.rowOf(id) >= 0);
+    }
+
+    @Test
     void inALargeClusterASmallBoxReadsOnlyTheShardsAroundIt() {
         cluster = new FakeCluster(1, 96);
         var box = Bbox.ofDegrees(22.99, 38.99, 23.01, 39.01);

@@ -44,14 +44,24 @@ final class SimulatedPeers implements Peers {
 
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return request(node, Lane.of(channel), channel, request, timeoutMs);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> requestNews(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return request(node, Lane.FORWARD, channel, request, timeoutMs);
+    }
+
+    private CompletableFuture<ByteBuffer> request(
+            int node, Lane lane, String channel, ByteBuffer request, long timeoutMs) {
         var reply = new CompletableFuture<ByteBuffer>();
-        failAfter(timeoutMs, node, Lane.of(channel), reply);
-        process.send(Wires.Kind.PEER, node, sizeOf(channel, request, Traffic::ofRequest, reply), other -> {
+        failAfter(timeoutMs, node, lane, reply);
+        process.send(Wires.Kind.PEER, node, sizeOf(lane, request, Traffic::ofRequest, reply), other -> {
             Responder responder = Objects.requireNonNull(other.peers.responders.get(channel));
             var _ = responder
                     .onRequest(self(), request)
                     .whenComplete((bytes, failure) -> other.send(
-                            Wires.Kind.PEER, self(), sizeOf(channel, bytes, Traffic::ofReply, reply), receiver -> {
+                            Wires.Kind.PEER, self(), sizeOf(lane, bytes, Traffic::ofReply, reply), receiver -> {
                                 if (receiver.equals(process)) {
                                     var _ = failure == null
                                             ? reply.complete(bytes)
@@ -74,11 +84,7 @@ final class SimulatedPeers implements Peers {
     }
 
     private static Wires.Size sizeOf(
-            String channel,
-            @Nullable ByteBuffer body,
-            BiFunction<Lane, Integer, Traffic> kind,
-            CompletableFuture<?> reply) {
-        Lane lane = Lane.of(channel);
+            Lane lane, @Nullable ByteBuffer body, BiFunction<Lane, Integer, Traffic> kind, CompletableFuture<?> reply) {
         int bytes = body == null ? 0 : body.remaining();
         return new Wires.Size(lane, bytes, kind.apply(lane, bytes), () -> !reply.isDone());
     }

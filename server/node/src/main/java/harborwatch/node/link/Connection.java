@@ -3,6 +3,7 @@ package harborwatch.node.link;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import harborwatch.node.tls.Credentials;
+import harborwatch.stream.cluster.Lane;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -68,6 +69,7 @@ final class Connection implements Loop.Handler {
 
     private volatile Loop loop;
     private volatile @Nullable SelectionKey key;
+    private volatile Lane lane = Lane.BULK;
     private volatile int peer;
     private volatile String peerKey = "";
     private volatile long heardAtNs = System.nanoTime();
@@ -79,6 +81,7 @@ final class Connection implements Loop.Handler {
     private final ReentrantLock writing = new ReentrantLock();
     private final Queue<ByteBuffer> leaving = new ArrayDeque<>();
     private volatile boolean leftToTheLoop;
+    private volatile boolean isClosingSoon;
 
     private final FrameReader frames = new FrameReader(this::dispatch);
     private final FrameReader pieces = new FrameReader(this::dispatch);
@@ -110,6 +113,15 @@ final class Connection implements Loop.Handler {
         } catch (IOException | IllegalStateException e) {
             close();
         }
+    }
+
+    /** Known once the greetings have passed. */
+    Lane lane() {
+        return lane;
+    }
+
+    void setLane(Lane lane) {
+        this.lane = lane;
     }
 
     /** The node that the peer's certificate names, or 0 during the handshake. */
@@ -159,7 +171,7 @@ final class Connection implements Loop.Handler {
     }
 
     boolean canSend() {
-        return isOpen() && queuedBytes.get() <= MAX_QUEUED_BYTES;
+        return isOpen() && !isClosingSoon && queuedBytes.get() <= MAX_QUEUED_BYTES;
     }
 
     /** False if the frame was dropped, because the connection is closed or its queue is full. */
@@ -167,10 +179,14 @@ final class Connection implements Loop.Handler {
         if (!canSend()) {
             return false;
         }
+        enqueue(frame);
+        return true;
+    }
+
+    private void enqueue(Frame frame) {
         queuedBytes.addAndGet(Frame.OVERHEAD_BYTES + frame.bodyBytes());
         queued.add(frame);
         flushSoon();
-        return true;
     }
 
     private void flushSoon() {
@@ -359,7 +375,8 @@ final class Connection implements Loop.Handler {
             case REPLY, FAILURE -> answer(frame);
             case REQUEST -> {
                 if (frame.channel().equals(MARK)) {
-                    send(new Frame(Frame.Kind.REPLY, frame.request(), ""));
+                    // Even if the queue is full: a mark is asked only once, and the peer's budget waits for it.
+                    enqueue(new Frame(Frame.Kind.REPLY, frame.request(), ""));
                 } else {
                     owner.onFrame(this, frame);
                 }
@@ -395,7 +412,7 @@ final class Connection implements Loop.Handler {
 
     /** For a caller that holds a lock. Nothing more is sent meanwhile. */
     void closeSoon() {
-        queuedBytes.addAndGet(Long.MAX_VALUE / 2);
+        isClosingSoon = true;
         loop.execute(this::close);
     }
 

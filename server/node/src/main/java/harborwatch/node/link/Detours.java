@@ -157,6 +157,15 @@ public final class Detours implements Peers {
     }
 
     @Override
+    public CompletableFuture<ByteBuffer> requestNews(int node, String channel, ByteBuffer request, long timeoutMs) {
+        Integer relay = relays.get(node);
+        return relay == null
+                ? direct.requestNews(node, channel, request, timeoutMs)
+                : direct.requestNews(
+                        relay, VIA, new Envelope(self(), node, channel, timeoutMs, request).encode(), timeoutMs);
+    }
+
+    @Override
     public void respond(String channel, Responder responder) {
         responders.put(channel, responder);
         direct.respond(channel, responder);

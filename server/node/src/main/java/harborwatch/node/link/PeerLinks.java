@@ -398,12 +398,21 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return request(node, Lane.of(channel), channel, request, timeoutMs);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> requestNews(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return request(node, Lane.FORWARD, channel, request, timeoutMs);
+    }
+
+    private CompletableFuture<ByteBuffer> request(
+            int node, Lane lane, String channel, ByteBuffer request, long timeoutMs) {
         if (node == self) {
             return CompletableFuture.supplyAsync(request::slice, loop(Lane.of(channel)))
                     .thenCompose(body -> answer(self, channel, body))
                     .orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
         }
-        Lane lane = Lane.of(channel);
         Traffic traffic = Traffic.ofRequest(lane, request.remaining());
         Connection connection = connection(node, lane);
         return connection == null
@@ -512,6 +521,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
         @Override
         public void onGreeted(Connection connection, Lane lane) {
+            connection.setLane(lane);
             if (lane == Lane.HEARTBEAT) {
                 var _ = connection.closed().thenRunAsync(() -> noticeLoss(connection.peer()), loop(lane));
             }
@@ -537,7 +547,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
 
         private void reply(Connection connection, Frame request) {
             int node = connection.peer();
-            Lane lane = Lane.of(request.channel());
+            Lane lane = connection.lane();
             var _ = answer(node, request.channel(), request.body())
                     .thenApply(reply -> new Frame(Frame.Kind.REPLY, request.request(), "", reply))
                     .exceptionally(failure -> Frame.failure(request.request(), failure))

@@ -11,6 +11,8 @@ public enum Traffic {
     /** What will soon be sent anew, such as ghosts. */
     RENEWED,
     FORWARD,
+    /** The answers that live screens and streams wait for. */
+    NEWS,
     BULK,
     /** Apart from the other bulk, which would otherwise wait for a checkpoint's copy. */
     REPLIES;
@@ -23,8 +25,12 @@ public enum Traffic {
     }
 
     public static Traffic ofReply(Lane lane, int bytes) {
-        Traffic asARequest = ofRequest(lane, bytes);
-        return asARequest == SMALL || asARequest == LOGS ? asARequest : REPLIES;
+        return switch (ofRequest(lane, bytes)) {
+            case SMALL -> SMALL;
+            case LOGS -> LOGS;
+            case FORWARD -> NEWS;
+            default -> REPLIES;
+        };
     }
 
     public static Traffic of(Lane lane) {

@@ -2,6 +2,7 @@ package harborwatch.node.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.stream.cluster.Lane;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
@@ -120,6 +121,20 @@ class LinkBudgetTest {
         run(10_000, () -> assertThat(queueMs()).isLessThan(400));
 
         assertThat(sent.get(Traffic.BULK)).isGreaterThan(10_000L * NARROW * 95 / 100);
+    }
+
+    @Test
+    void newsPassesASnapshotThoughItNeedsHalfOfTheLink() {
+        narrow();
+        Load snapshot = add(Traffic.ofReply(Lane.BULK, 20 << 20), 20 << 20);
+
+        for (int page = 0; page < 20; page++) {
+            Load news = add(Traffic.ofReply(Lane.FORWARD, 200 * NARROW), 200 * NARROW);
+            run(400, () -> {});
+            assertThat(news.bytesLeft).isZero();
+        }
+
+        assertThat((20 << 20) - snapshot.bytesLeft).isGreaterThan(8_000 * NARROW * 4 / 10);
     }
 
     @Test

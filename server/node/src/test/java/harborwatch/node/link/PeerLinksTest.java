@@ -18,11 +18,13 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -131,6 +133,72 @@ final class PeerLinksTest {
         assertThat(reply.mismatch(ByteBuffer.wrap(large))).isEqualTo(-1);
         assertThat(heard.get().mismatch(ByteBuffer.wrap(large, 1, large.length - 1)))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void newsArrivesWhileTheBulkConnectionIsHeldUp() throws Exception {
+        Address address = freeAddress();
+        PeerLinks replica = start(credentials(1), address);
+        PeerLinks asker = start(credentials(2), freeAddress());
+        var newsHasCome = new CompletableFuture<Void>();
+        replica.listen(CHANNEL, (_, _) -> newsHasCome.join());
+        replica.respond(CHANNEL, (_, _) -> CompletableFuture.completedFuture(ByteBuffer.allocate(2 << 20)));
+        asker.connect(1, address);
+        await(() -> asker.isConnected(1) && replica.isConnected(2));
+
+        asker.send(1, CHANNEL, text("hold"));
+        try {
+            assertThat(asker.requestNews(1, CHANNEL, text(""), TIMEOUT_MS).get().remaining())
+                    .isEqualTo(2 << 20);
+        } finally {
+            newsHasCome.complete(null);
+        }
+    }
+
+    @Test
+    void aMarkIsAnsweredThoughTheQueueIsFull() throws Exception {
+        Address address = freeAddress();
+        PeerLinks busy = start(credentials(1), address);
+        var walledIn = new PeerLinks(credentials(2), freeAddress());
+        started.add(walledIn);
+        walledIn.connect(1, address);
+        await(() -> busy.isConnected(2) && walledIn.isConnected(1));
+        Connection there = Objects.requireNonNull(walledIn.connection(1, Lane.BULK));
+        Connection back = Objects.requireNonNull(busy.connection(2, Lane.BULK));
+        busy.listen(CHANNEL, (_, _) -> back.send(new Frame(Frame.Kind.PING, 0, "", ByteBuffer.allocate(33 << 20))));
+        var arrived = new CompletableFuture<Void>();
+
+        try (var _ = walledIn.burst()) {
+            there.send(new Frame(Frame.Kind.MESSAGE, 0, CHANNEL));
+            there.mark(() -> arrived.complete(null));
+        }
+
+        assertThat(arrived).succeedsWithin(Duration.ofMillis(TIMEOUT_MS));
+    }
+
+    @Test
+    void aConnectionThatIsToCloseSendsNothingMoreHoweverOftenItIsTold() throws Exception {
+        Address address = freeAddress();
+        PeerLinks node = start(credentials(1), address);
+        PeerLinks other = start(credentials(2), freeAddress());
+        other.connect(1, address);
+        await(() -> node.isConnected(2) && other.isConnected(1));
+        var sent = new CompletableFuture<List<Boolean>>();
+        // On the connection's own loop, which therefore cannot close it meanwhile.
+        node.listen(CHANNEL, (_, _) -> {
+            Connection connection = Objects.requireNonNull(node.connection(2, Lane.BULK));
+            connection.send(new Frame(Frame.Kind.PING, 0, ""));
+            var results = new ArrayList<Boolean>();
+            for (int told = 0; told < 4; told++) {
+                connection.closeSoon();
+                results.add(connection.send(Frame.PING));
+            }
+            sent.complete(results);
+        });
+
+        node.send(1, CHANNEL, text(""));
+
+        assertThat(sent.get()).containsOnly(false);
     }
 
     @Test

@@ -3,7 +3,9 @@ package harborwatch.picture.alerts;
 import harborwatch.model.alert.Alert;
 import harborwatch.picture.follow.Loop;
 import harborwatch.stream.cluster.Directory;
+import harborwatch.stream.cluster.Peers;
 import harborwatch.stream.commit.LogPosition;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -106,9 +108,11 @@ final class ShardAlerts {
 
     CompletableFuture<Stretch> ask(int node, @Nullable LogPosition after, long enough, int attempt) {
         long timeoutMs = LEAST_TIMEOUT_MS << Math.min(attempt / sources().size(), MOST_DOUBLINGS);
-        return loop.context()
-                .peers()
-                .request(node, Inquiry.CHANNEL, new Inquiry(shard, after, enough).encode(), timeoutMs)
+        Peers peers = loop.context().peers();
+        ByteBuffer inquiry = new Inquiry(shard, after, enough).encode();
+        return (after == null
+                        ? peers.request(node, Inquiry.CHANNEL, inquiry, timeoutMs)
+                        : peers.requestNews(node, Inquiry.CHANNEL, inquiry, timeoutMs))
                 .thenApply(Stretch::decode);
     }
 

@@ -1,28 +1,22 @@
 package harborwatch.picture.follow;
 
-import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
-import com.google.common.collect.TreeRangeSet;
 import harborwatch.model.Bbox;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.TrackRows;
 import harborwatch.stream.shard.ShardSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.BitSet;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
-/**
- * A part of the picture: squares of about 0.1 degrees, and some tracks wherever they go.
- *
- * @param squares numbered row by row, from the south-west
- */
-public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
+/** A part of the picture: squares of about 0.1 degrees, and some tracks wherever they go. It is immutable. */
+public final class Area {
     private static final int SQUARE_BITS = 20;
     private static final int FIRST_ROW = Bbox.WORLD.southE7() >> SQUARE_BITS;
     private static final int FIRST_COLUMN = Bbox.WORLD.westE7() >> SQUARE_BITS;
@@ -31,22 +25,22 @@ public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
     public static final Area NOTHING = ofTracks(Set.of());
     public static final Area WORLD = around(Bbox.WORLD);
 
-    /** Tells quickly whether a row is in an area. It takes up to 700 kB. */
+    private final Squares squares;
+    private final Set<Long> tracks;
+
+    /** Tells quickly whether a row is in an area. */
     public static final class Lookup {
-        private final BitSet squares = new BitSet();
         private final LongOpenHashSet tracks;
         private final boolean isWorld;
-        private final int first;
+        private final int firstRow;
+        private final int[][] edgesByRow;
 
         private Lookup(Area area) {
             tracks = new LongOpenHashSet(area.tracks);
             isWorld = area.covers(WORLD);
-            first = area.squares.isEmpty() ? 0 : area.squares.span().lowerEndpoint();
-            if (!isWorld) {
-                area.squares
-                        .asDescendingSetOfRanges()
-                        .forEach(run -> squares.set(run.lowerEndpoint() - first, run.upperEndpoint() - first));
-            }
+            firstRow = area.squares.firstRow();
+            edgesByRow = new int[area.squares.endRow() - firstRow][];
+            Arrays.setAll(edgesByRow, row -> area.squares.edgesOf(firstRow + row));
         }
 
         public boolean has(TrackRows rows, int row) {
@@ -54,8 +48,8 @@ public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
         }
 
         public boolean hasPlace(int latE7, int lonE7) {
-            // A square before the first becomes one far beyond the last.
-            return isWorld || squares.get((squareAt(latE7, lonE7) - first) & Integer.MAX_VALUE);
+            int row = rowOf(latE7) - firstRow;
+            return isWorld || (row >= 0 && row < edgesByRow.length && Squares.has(edgesByRow[row], columnOf(lonE7)));
         }
 
         public boolean hasTrack(long id) {
@@ -63,48 +57,60 @@ public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
         }
     }
 
+    private Area(Squares squares, Set<Long> tracks) {
+        this.squares = squares;
+        this.tracks = Set.copyOf(tracks);
+    }
+
     public static Area around(Bbox box) {
-        var squares = TreeRangeSet.<Integer>create();
-        for (int row = box.southE7() >> SQUARE_BITS; row <= box.northE7() >> SQUARE_BITS; row++) {
-            int latE7 = row << SQUARE_BITS;
-            if (box.crossesAntimeridian()) {
-                squares.add(run(latE7, box.westE7(), Bbox.WORLD.eastE7()));
-                squares.add(run(latE7, Bbox.WORLD.westE7(), box.eastE7()));
-            } else {
-                squares.add(run(latE7, box.westE7(), box.eastE7()));
-            }
-        }
-        return new Area(ImmutableRangeSet.copyOf(squares), Set.of());
+        return box.crossesAntimeridian()
+                ? between(box, box.westE7(), Bbox.WORLD.eastE7()).with(between(box, Bbox.WORLD.westE7(), box.eastE7()))
+                : between(box, box.westE7(), box.eastE7());
     }
 
     public static Area ofTracks(Set<Long> tracks) {
-        return new Area(ImmutableRangeSet.of(), Set.copyOf(tracks));
+        return new Area(Squares.NONE, tracks);
     }
 
-    public static Area union(Collection<Area> areas) {
-        RangeSet<Integer> squares = TreeRangeSet.create();
-        var tracks = new HashSet<Long>();
-        for (Area area : areas) {
-            squares.addAll(area.squares);
-            tracks.addAll(area.tracks);
+    /** By halves, so that a large result is not copied once for each part. */
+    public static Area union(List<Area> areas) {
+        if (areas.size() < 2) {
+            return areas.isEmpty() ? NOTHING : areas.getFirst();
         }
-        return new Area(ImmutableRangeSet.copyOf(squares), tracks);
+        int half = areas.size() / 2;
+        return union(areas.subList(0, half)).with(union(areas.subList(half, areas.size())));
+    }
+
+    public Set<Long> tracks() {
+        return tracks;
     }
 
     public Area with(Area other) {
-        return union(List.of(this, other));
+        return new Area(squares.combine(other.squares, (own, its) -> own || its), Sets.union(tracks, other.tracks));
     }
 
     public Area without(Area other) {
-        return new Area(squares.difference(other.squares), Set.copyOf(Sets.difference(tracks, other.tracks)));
+        return new Area(
+                squares.combine(other.squares, (own, its) -> own && !its), Sets.difference(tracks, other.tracks));
     }
 
     public Area within(Area other) {
-        return without(without(other));
+        return new Area(
+                squares.combine(other.squares, (own, its) -> own && its), Sets.intersection(tracks, other.tracks));
     }
 
     public boolean covers(Area other) {
-        return squares.enclosesAll(other.squares) && tracks.containsAll(other.tracks);
+        return squares.covers(other.squares) && tracks.containsAll(other.tracks);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Area that && squares.equals(that.squares) && tracks.equals(that.tracks);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(squares, tracks);
     }
 
     public Lookup lookup() {
@@ -132,30 +138,54 @@ public record Area(ImmutableRangeSet<Integer> squares, Set<Long> tracks) {
                 whole.ownership());
     }
 
+    /** The squares are numbered row by row from the south-west, and go as runs of those numbers. */
     void write(ByteWriter out) {
-        out.putVarint(squares.asRanges().size());
-        squares.asRanges().forEach(run -> out.putVarint(run.lowerEndpoint()).putVarint(run.upperEndpoint()));
+        var bounds = new IntArrayList();
+        for (int row = squares.firstRow(); row < squares.endRow(); row++) {
+            for (int column : squares.edgesOf(row)) {
+                int square = row * COLUMNS + column;
+                if (!bounds.isEmpty() && bounds.topInt() == square) {
+                    bounds.popInt();
+                } else {
+                    bounds.push(square);
+                }
+            }
+        }
+        out.putVarint(bounds.size() / 2);
+        bounds.intStream().forEach(out::putVarint);
         out.putVarint(tracks.size());
         tracks.forEach(out::putLong);
     }
 
     static Area read(ByteReader in) {
-        var squares = ImmutableRangeSet.<Integer>builder();
+        var parts = new ArrayList<Area>();
         for (int left = in.getCount(); left > 0; left--) {
-            squares.add(Range.closedOpen(in.getVarintAsInt(), in.getVarintAsInt()));
+            int first = in.getVarintAsInt();
+            int last = in.getVarintAsInt() - 1;
+            while (first <= last) {
+                int row = first / COLUMNS;
+                int east = Math.min(COLUMNS - 1, last - row * COLUMNS);
+                parts.add(new Area(Squares.box(row, row, first % COLUMNS, east), Set.of()));
+                first = (row + 1) * COLUMNS;
+            }
         }
         var tracks = new HashSet<Long>();
         for (int left = in.getCount(); left > 0; left--) {
             tracks.add(in.getLong());
         }
-        return new Area(squares.build(), tracks);
+        return union(parts).with(ofTracks(tracks));
     }
 
-    private static Range<Integer> run(int latE7, int westE7, int eastE7) {
-        return Range.closedOpen(squareAt(latE7, westE7), squareAt(latE7, eastE7) + 1);
+    private static Area between(Bbox box, int westE7, int eastE7) {
+        return new Area(
+                Squares.box(rowOf(box.southE7()), rowOf(box.northE7()), columnOf(westE7), columnOf(eastE7)), Set.of());
     }
 
-    private static int squareAt(int latE7, int lonE7) {
-        return ((latE7 >> SQUARE_BITS) - FIRST_ROW) * COLUMNS + (lonE7 >> SQUARE_BITS) - FIRST_COLUMN;
+    private static int rowOf(int latE7) {
+        return (latE7 >> SQUARE_BITS) - FIRST_ROW;
+    }
+
+    private static int columnOf(int lonE7) {
+        return (lonE7 >> SQUARE_BITS) - FIRST_COLUMN;
     }
 }

@@ -32,6 +32,7 @@ public final class CommitReader {
     private final Tail tail;
     private final Deque<Commit> fetched = new ArrayDeque<>();
     private final LogPosition start;
+    private final boolean isForScreens;
     private LogPosition position;
     /** Entries up to here are delivered, fetched or fenced out. */
     private long scannedIndex;
@@ -45,6 +46,16 @@ public final class CommitReader {
     private int fruitlessSeeks;
 
     public CommitReader(Feeds feeds, int shard, LogPosition after) {
+        this(feeds, shard, after, false);
+    }
+
+    /** A node has one for each shard, and all its screens wait for it. So what it missed is fetched as news, and not as a backlog. */
+    public static CommitReader forScreens(Feeds feeds, int shard, LogPosition after) {
+        return new CommitReader(feeds, shard, after, true);
+    }
+
+    private CommitReader(Feeds feeds, int shard, LogPosition after, boolean isForScreens) {
+        this.isForScreens = isForScreens;
         this.feeds = feeds;
         this.shard = shard;
         tail = feeds.tail(shard);
@@ -148,7 +159,7 @@ public final class CommitReader {
         }
         feeds.loop()
                 .when(
-                        feeds.readLog(sources.get(asked), shard, scannedIndex),
+                        feeds.readLog(sources.get(asked), shard, scannedIndex, isForScreens),
                         page -> {
                             if (page.entries().isEmpty()) {
                                 fetch(sources, asked + 1, cut + (page.isCut() ? 1 : 0));
@@ -183,7 +194,7 @@ public final class CommitReader {
         fetchAtMs = Long.MAX_VALUE;
         feeds.loop()
                 .when(
-                        feeds.readLog(source, shard, start.index() - 1),
+                        feeds.readLog(source, shard, start.index() - 1, isForScreens),
                         page -> {
                             fetchAtMs = Long.MIN_VALUE;
                             if (!page.entries().isEmpty() && !page.beginsBy(shard, start)) {

@@ -208,8 +208,11 @@ public final class Feeds {
                 .thenApply(bytes -> ShardSnapshot.read(new ByteReader(bytes)));
     }
 
-    CompletableFuture<Page> readLog(int node, int shard, long afterIndex) {
-        return ask(node, new Question(Question.Type.LOG, shard, afterIndex)).thenApply(Page::decode);
+    CompletableFuture<Page> readLog(int node, int shard, long afterIndex, boolean isNews) {
+        return feed(shard)
+                .informants
+                .ask(node, new Question(Question.Type.LOG, shard, afterIndex), isNews)
+                .thenApply(Page::decode);
     }
 
     /** Every other node, those first that hold no copy of the shard, since they follow its worker. */
@@ -354,7 +357,7 @@ public final class Feeds {
     }
 
     private CompletableFuture<ByteBuffer> ask(int node, Question question) {
-        return feed(question.shard()).informants.ask(node, question);
+        return feed(question.shard()).informants.ask(node, question, question.type() != Question.Type.SNAPSHOT);
     }
 
     private void add(Commit commit) {

@@ -29,16 +29,17 @@ final class Informants {
         return Set.copyOf(silent);
     }
 
-    CompletableFuture<ByteBuffer> ask(int node, Question question) {
+    /** @param isNews see {@link Peers#requestNews} */
+    CompletableFuture<ByteBuffer> ask(int node, Question question, boolean isNews) {
         long timeoutMs = switch (question.type()) {
             case NEWS -> NEWS_TIMEOUT_MS;
             case KEPT, NEWEST -> MEMORY_TIMEOUT_MS;
             case LOG, SNAPSHOT -> READ_TIMEOUT_MS;
         };
-        var asked = new Open(
-                node,
-                peers.request(node, Question.CHANNEL, question.encode(), timeoutMs)
-                        .copy());
+        CompletableFuture<ByteBuffer> answer = isNews
+                ? peers.requestNews(node, Question.CHANNEL, question.encode(), timeoutMs)
+                : peers.request(node, Question.CHANNEL, question.encode(), timeoutMs);
+        var asked = new Open(node, answer.copy());
         open.add(asked);
         return asked.answer.whenComplete((_, failure) -> {
             open.remove(asked);

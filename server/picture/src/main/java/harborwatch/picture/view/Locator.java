@@ -69,7 +69,7 @@ final class Locator {
                     .putVarint(sought.limit)
                     .putVarint(after);
             return context.peers()
-                    .request(context.directory().leader(shard).node(), CHANNEL, out.view(), TIMEOUT_MS)
+                    .requestNews(context.directory().leader(shard).node(), CHANNEL, out.view(), TIMEOUT_MS)
                     .thenApply(answer -> new Answer(sequence, decode(answer)));
         });
     }

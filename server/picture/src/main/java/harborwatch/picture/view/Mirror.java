@@ -10,9 +10,9 @@ import harborwatch.picture.follow.Tail;
 import harborwatch.stream.commit.Commit;
 import harborwatch.stream.shard.ShardSnapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -34,12 +34,12 @@ final class Mirror {
     private static final long RETRY_MS = 100;
     private static final long SWEEP_INTERVAL_MS = 1_000;
 
-    /** A snapshot that waits for the commits before it. */
-    private record Filling(ShardSnapshot snapshot, Area part) {}
-
     private static final class Shard {
         /** Where the table has all its tracks. */
         Area complete = Area.NOTHING;
+
+        /** Whether it is complete in the areas that were lately asked about. A crowd of new views asks at every poll. */
+        final IdentityHashMap<Area, Boolean> answers = new IdentityHashMap<>();
 
         boolean isWantedElsewhere;
 
@@ -58,17 +58,25 @@ final class Mirror {
         long loadAtMs = Long.MIN_VALUE;
         int loads;
         int failedLoads;
+
+        boolean isCompleteIn(Area area) {
+            return answers.computeIfAbsent(area, complete::covers);
+        }
+
+        void setComplete(Area area) {
+            complete = area;
+            answers.clear();
+        }
     }
 
     private final Feeds feeds;
     private final TileTable table;
     private final Int2ObjectLinkedOpenHashMap<Shard> shards = new Int2ObjectLinkedOpenHashMap<>();
-    private final Object2LongOpenHashMap<Area> wantedAtAwakeMs = new Object2LongOpenHashMap<>();
-    /** The wanted areas that the table has yet to take in. */
-    private final List<Area> added = new ArrayList<>();
+    private final WantedAreas wanted = new WantedAreas(WANTED_FOR_MS);
 
     private Barriers barriers;
     private long sweepAtMs = Long.MIN_VALUE;
+    private int movesOfCells;
 
     Mirror(Feeds feeds, TileTable table) {
         this.feeds = feeds;
@@ -83,10 +91,7 @@ final class Mirror {
     /** By the clock that a freeze stops: an open view has had no turn to say so again, and must not be reset. */
     void want(List<Integer> some, Area area) {
         long now = feeds.loop().awakeMs();
-        if (!wantedAtAwakeMs.containsKey(area) && !table.area().covers(area)) {
-            added.add(area);
-        }
-        wantedAtAwakeMs.put(area, now);
+        wanted.add(area);
         for (int shard : some) {
             shards.computeIfAbsent(shard, _ -> new Shard()).wantedAtAwakeMs = now;
         }
@@ -98,7 +103,7 @@ final class Mirror {
         if (state == null || state.reader == null) {
             return 0;
         }
-        boolean isComplete = state.complete.covers(area);
+        boolean isComplete = state.isCompleteIn(area);
         state.isWantedElsewhere |= !isComplete;
         return isComplete ? state.reader.position().sequence() : 0;
     }
@@ -106,7 +111,7 @@ final class Mirror {
     /** It rises with each snapshot of the shard that has brought tracks to that area. */
     int loads(int shard, Area area) {
         Shard state = shards.get(shard);
-        return state == null ? 0 : state.loads + (state.complete.covers(area) ? 1 : 0);
+        return state == null ? 0 : state.loads + (state.isCompleteIn(area) ? 1 : 0);
     }
 
     /** Of the last commit applied, or 0. */
@@ -120,6 +125,11 @@ final class Mirror {
     CellMap ownership(int shard) {
         Shard state = shards.get(shard);
         return state == null ? null : state.ownership;
+    }
+
+    /** It rises whenever a shard's {@link #ownership} changes. */
+    int movesOfCells() {
+        return movesOfCells;
     }
 
     /** For each shard, that of the newest commit that has come, applied or not. */
@@ -137,7 +147,7 @@ final class Mirror {
     }
 
     boolean isIdle() {
-        return shards.isEmpty() && wantedAtAwakeMs.isEmpty();
+        return shards.isEmpty() && wanted.isEmpty();
     }
 
     boolean isStale(int shard) {
@@ -151,25 +161,25 @@ final class Mirror {
 
     void poll(long nowMs) {
         barriers = new Barriers(feeds.loop());
-        if (!added.isEmpty()) {
-            table.confineTo(table.area().with(Area.union(added)));
-            added.clear();
+        Area added = wanted.takeAdded();
+        if (!table.area().covers(added)) {
+            table.confineTo(table.area().with(added));
         }
         shards.int2ObjectEntrySet().removeIf(shard -> !follow(shard.getIntKey(), shard.getValue(), nowMs));
         if (nowMs >= sweepAtMs) {
             sweepAtMs = nowMs + SWEEP_INTERVAL_MS;
             table.sweep(feeds.newestLogTime());
+            shards.values().forEach(state -> state.answers.clear());
             dropUnwantedAreas();
         }
     }
 
     private void dropUnwantedAreas() {
-        long now = feeds.loop().awakeMs();
-        if (wantedAtAwakeMs.values().removeIf((long atMs) -> now - atMs > WANTED_FOR_MS)) {
-            Area wanted = Area.union(wantedAtAwakeMs.keySet());
-            if (!wanted.equals(table.area())) {
-                table.confineTo(wanted);
-                shards.values().forEach(state -> state.complete = state.complete.within(wanted));
+        if (wanted.expire(feeds.loop().awakeMs())) {
+            Area left = wanted.all();
+            if (!left.equals(table.area())) {
+                table.confineTo(left);
+                shards.values().forEach(state -> state.setComplete(state.complete.within(left)));
             }
         }
     }
@@ -199,10 +209,11 @@ final class Mirror {
             Area whole = table.area();
             askForSnapshot(shard, state, whole, got -> load(state, got, whole));
         } else if (state.reader != null && state.isWantedElsewhere && !state.complete.covers(table.area())) {
-            Area part = table.area().without(state.complete);
-            askForSnapshot(shard, state, part, got -> {
+            var filling = new Filling(table.area().without(state.complete), tail, state.sequence);
+            state.filling = filling;
+            askForSnapshot(shard, state, filling.part, got -> {
                 state.loadAtMs = feeds.loop().nowMs();
-                state.filling = state.reader == null ? null : new Filling(got, part);
+                filling.snapshot = got;
             });
         }
         return true;
@@ -214,10 +225,9 @@ final class Mirror {
     }
 
     /** Returns false if it is better to start again from a snapshot. */
-    private boolean applyCommits(Shard state, CommitReader first) {
-        CommitReader reader = first;
+    private boolean applyCommits(Shard state, CommitReader reader) {
         while (true) {
-            reader = fillIfDue(state, reader);
+            fillIfDue(state);
             Commit commit = reader.peek();
             if (commit == null) {
                 return reader.reach() == CommitReader.Reach.WITHIN;
@@ -226,9 +236,14 @@ final class Mirror {
                 return false;
             }
             table.apply(commit);
+            if (state.filling != null) {
+                state.filling.onApplied(commit);
+            }
             if (feeds.loop().context().directory().shardCount() > Coverage.FEW_SHARDS) {
                 CellMap changed = commit.ledgerWithoutIds().ownership();
-                state.ownership = changed == null ? state.ownership : changed;
+                if (changed != null) {
+                    setOwnership(state, changed);
+                }
             } else {
                 state.ownership = null;
             }
@@ -238,27 +253,25 @@ final class Mirror {
         }
     }
 
-    /** Returns the reader to go on with. The commits that have passed the snapshot left out its rows, so they are applied again. */
-    private CommitReader fillIfDue(Shard state, CommitReader reader) {
+    private void fillIfDue(Shard state) {
         Filling filling = state.filling;
-        if (filling == null || filling.snapshot.position().sequence() > state.sequence) {
-            return reader;
+        if (filling == null
+                || filling.snapshot == null
+                || filling.snapshot.position().sequence() > state.sequence) {
+            return;
         }
-        state.filling = null;
-        ShardSnapshot snapshot = filling.snapshot;
-        long sequence = snapshot.position().sequence();
-        if (sequence < state.sequence && feeds.tail(reader.shard()).at(sequence + 1) == null) {
+        long sequence = filling.snapshot.position().sequence();
+        if (isTooOld(filling.snapshot.logTime()) || !filling.reachesBackTo(sequence, state.sequence)) {
             retryLoad(state);
-            return reader;
+            return;
         }
         Area part = filling.part.within(table.area());
-        table.fill(snapshot, part);
-        state.complete = state.complete.with(part);
+        table.fill(filling.snapshot, part);
+        filling.applyAgainAfter(sequence, table);
+        state.setComplete(state.complete.with(part));
+        state.filling = null;
         state.isWantedElsewhere = false;
         state.failedLoads = 0;
-        state.reader =
-                sequence == state.sequence ? reader : new CommitReader(feeds, reader.shard(), snapshot.position());
-        return state.reader;
     }
 
     private void load(Shard state, ShardSnapshot snapshot, Area area) {
@@ -267,9 +280,9 @@ final class Mirror {
             return;
         }
         table.load(snapshot);
-        state.complete = area.within(table.area());
-        state.ownership = snapshot.ownership();
-        state.reader = new CommitReader(feeds, snapshot.shard(), snapshot.position());
+        state.setComplete(area.within(table.area()));
+        setOwnership(state, snapshot.ownership());
+        state.reader = CommitReader.forScreens(feeds, snapshot.shard(), snapshot.position());
         state.sequence = snapshot.position().sequence();
         state.logTime = snapshot.logTime();
         state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
@@ -277,7 +290,13 @@ final class Mirror {
         state.failedLoads = 0;
     }
 
+    private void setOwnership(Shard state, CellMap ownership) {
+        movesOfCells += Objects.equals(ownership, state.ownership) ? 0 : 1;
+        state.ownership = ownership;
+    }
+
     private void retryLoad(Shard state) {
+        state.filling = null;
         state.loadAtMs = feeds.loop().nowMs() + RETRY_MS;
         state.failedLoads++;
     }

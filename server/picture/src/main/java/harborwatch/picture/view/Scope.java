@@ -44,6 +44,7 @@ final class Scope {
     private long wantAtAwakeMs = Long.MIN_VALUE;
     private int edition;
     private int loads;
+    private int movesOfCells;
     private List<Integer> shards = List.of();
     private @Nullable CellMap cells;
     private int shardCount;
@@ -70,6 +71,7 @@ final class Scope {
 
     void poll(long nowMs) {
         followCellMap();
+        followMovesOfCells();
         if (loop.awakeMs() >= wantAtAwakeMs) {
             wantAtAwakeMs = loop.awakeMs() + WANT_EVERY_MS;
             mirror.want(shards, area);
@@ -201,6 +203,18 @@ final class Scope {
             cells = directory.cells();
             shardCount = directory.shardCount();
             need(tracks == null ? Coverage.shardsFor(box, cells, shardCount, _ -> null) : List.of());
+        }
+    }
+
+    /** The controller may be unable to tell of a move, but the shard that gave the cell away does. */
+    private void followMovesOfCells() {
+        if (movesOfCells == mirror.movesOfCells() || tracks != null || shards.size() == shardCount) {
+            return;
+        }
+        movesOfCells = mirror.movesOfCells();
+        if (met.addAll(Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf))
+                && !shards.containsAll(met)) {
+            need(shards);
         }
     }
 

@@ -7,7 +7,10 @@ public enum Lane {
     HEARTBEAT,
     STREAM,
     BULK,
-    /** Reports that are yet to be admitted. All else in the stream follows from what was, and must not wait behind them. */
+    /**
+     * Reports that are yet to be admitted. All else in the stream follows from what was, and must not wait behind them. The
+     * connection's other direction, which they leave idle, brings {@link Peers#requestNews news}.
+     */
     FORWARD;
 
     private static final List<Lane> ALL = List.of(values());

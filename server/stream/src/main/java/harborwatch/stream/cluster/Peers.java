@@ -39,5 +39,13 @@ public interface Peers {
     /** Fails if the link is down, the responder fails or the time runs out. */
     CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs);
 
+    /**
+     * A small request that live screens or streams wait for. Its answer passes those of other requests, such as snapshots and
+     * exports, on a connection and with a share of the link of its own.
+     */
+    default CompletableFuture<ByteBuffer> requestNews(int node, String channel, ByteBuffer request, long timeoutMs) {
+        return request(node, channel, request, timeoutMs);
+    }
+
     void respond(String channel, Responder responder);
 }
