@@ -22,6 +22,10 @@ public final class LinkBudget {
     private static final long LONGEST_PATH_MS = 400;
 
     private static final int FIRST_WINDOW_BYTES = 4 << 20;
+    /** Replies come all at once, to a link that may never have been filled. So after a rest they start slowly, as TCP does. */
+    private static final int FIRST_REPLIES_BYTES = 256 << 10;
+
+    private static final long RESTED_AFTER_MS = 2_000;
     private static final int LEAST_WINDOW_BYTES = 8 << 10;
     /** A shaper lets a first burst through at any speed. */
     private static final int MOST_GROWTH = 4;
@@ -93,8 +97,10 @@ public final class LinkBudget {
     private final List<Account> accounts =
             Arrays.stream(Traffic.values()).map(_ -> new Account()).toList();
     private final Account logs = accounts.get(Traffic.LOGS.ordinal());
+    private final Account replies = accounts.get(Traffic.REPLIES.ordinal());
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long windowBytes = FIRST_WINDOW_BYTES;
+    private long repliesWindowBytes = FIRST_REPLIES_BYTES;
     private long underWayBytes;
     private long arrivedBytes;
     private long pathMs = LONGEST_PATH_MS;
@@ -127,6 +133,11 @@ public final class LinkBudget {
         }
         if (account.waitingBytes > MOST_WAITING_BYTES || (traffic == Traffic.RENEWED && !hasRoom(traffic))) {
             return false;
+        }
+        if (account.equals(replies)
+                && account.underWayBytes == 0
+                && monotonicMs.getAsLong() - account.markedAtMs > RESTED_AFTER_MS) {
+            repliesWindowBytes = FIRST_REPLIES_BYTES;
         }
         account.waiting.add(load);
         account.waitingBytes += load.bytesLeft();
@@ -191,6 +202,11 @@ public final class LinkBudget {
         return windowBytes;
     }
 
+    /** The most that one kind may have under way, even if no other has any. */
+    private long ownWindowBytes(Account account) {
+        return account.equals(replies) ? Math.min(trustedBytes(account), repliesWindowBytes) : trustedBytes(account);
+    }
+
     /** Without ghosts, ships near an edge are shown twice. So what is renewed has twice the share of the others. */
     private long shareBytes(Account account) {
         long window = trustedBytes(account);
@@ -208,7 +224,10 @@ public final class LinkBudget {
                         && account.underWayBytes >= shareBytes(account)) {
                     return;
                 }
-                send(account, load, (int) Math.min(bytes, trustedBytes(account) / MARKS_A_WINDOW));
+                if (account.underWayBytes >= ownWindowBytes(account)) {
+                    return;
+                }
+                send(account, load, (int) Math.min(bytes, ownWindowBytes(account) / MARKS_A_WINDOW));
                 account.isFirstBegun = load.bytesLeft() > 0;
                 bytes -= load.bytesLeft();
             }
@@ -224,7 +243,7 @@ public final class LinkBudget {
         load.send(bytes);
         account.unmarkedBytes += before - load.bytesLeft();
         boolean isDue = monotonicMs.getAsLong() - account.markedAtMs >= QUEUE_MS / 2;
-        long window = account.equals(logs) ? windowBytes : trustedBytes(account);
+        long window = account.equals(logs) ? windowBytes : ownWindowBytes(account);
         if (account.unmarkedBytes >= (isDue ? LEAST_WINDOW_BYTES : window) / MARKS_A_WINDOW) {
             var mark = new Mark(account);
             marks.add(mark);
@@ -273,6 +292,9 @@ public final class LinkBudget {
         if (!isInTime) {
             tightSinceMs = nowMs - lateAtMs >= REMEMBERED_MS ? nowMs : tightSinceMs;
             lateAtMs = nowMs;
+        }
+        if (mark.account.equals(replies)) {
+            repliesWindowBytes = Math.max(isInTime ? repliesWindowBytes : LEAST_WINDOW_BYTES, inTime);
         }
         if (isInTime) {
             windowBytes = Math.max(windowBytes, inTime);

@@ -138,6 +138,29 @@ class LinkBudgetTest {
     }
 
     @Test
+    void aSnapshotDoesNotFloodALinkThatHasNeverBeenFilled() {
+        bytesPerMs = 400;
+        run(5_000, () -> add(Traffic.LOGS, 1_000));
+
+        Load snapshot = add(Traffic.REPLIES, 2 << 20);
+        run(8_000, () -> {
+            add(Traffic.LOGS, 1_000);
+            assertThat(queueMs()).isLessThan(800);
+        });
+
+        assertThat(snapshot.bytesLeft).isZero();
+    }
+
+    @Test
+    void butItSoonFillsAWideOne() {
+        Load snapshot = add(Traffic.REPLIES, 20 << 20);
+
+        run(200, () -> {});
+
+        assertThat(snapshot.bytesLeft).isZero();
+    }
+
+    @Test
     void whatDoesNotFitIsTurnedAwayUntilTheLinkWidens() {
         narrow();
         run(500, () -> add(Traffic.FORWARD, 10_000));
