@@ -33,6 +33,10 @@ final class LinkClock {
 
     private static final int MANY = 8;
     private static final double SCATTERED_SHARE = 0.08;
+    /** A forwarder's round of 30 s, and its way here. */
+    private static final long RECENT_MS = 35_000;
+
+    private static final double WRONG_CLOCKS_SHARE = 0.08;
     private static final long TELLING_RUN_ERROR_MS = 20_000;
 
     record Arrival(Fix fix, long atMs) {}
@@ -116,9 +120,19 @@ final class LinkClock {
             }
         }
         isScattered = stepsBack(times) > SCATTERED_SHARE * times.length;
-        boolean seemsLive = !runsFast(burst, times) || (isScattered && areAllRecent(burst));
-        if (seemsLive && 2 * heldUp <= corrections.size()) {
-            return burst.stream().mapToLong(this::date).toArray();
+        if (2 * heldUp <= corrections.size()) {
+            if (isScattered && areRecent(burst)) {
+                // No minutes are counted, so no time is a guess.
+                isScattered = false;
+                return burst.stream()
+                        .mapToLong(each -> isTrusted(each.fix) && leastAgeMs(each) <= RECENT_MS
+                                ? remember(each, each.atMs - leastAgeMs(each))
+                                : date(each))
+                        .toArray();
+            }
+            if (!runsFast(burst, times)) {
+                return burst.stream().mapToLong(this::date).toArray();
+            }
         }
         // The burst need not be the whole backlog, and only the ships can tell in which minute it ends.
         corrections.sort(null);
@@ -140,10 +154,15 @@ final class LinkClock {
                 .count();
     }
 
-    private boolean areAllRecent(List<Arrival> burst) {
-        return burst.stream()
-                .filter(each -> isTrusted(each.fix))
-                .allMatch(each -> isBySecond(each.fix, AisClock.timeOfFix(each.fix.second(), each.atMs)));
+    /** The seconds of old reports would lie all round the minute. */
+    private boolean areRecent(List<Arrival> burst) {
+        List<Arrival> timed = burst.stream().filter(each -> isTrusted(each.fix)).toList();
+        return timed.stream().filter(each -> leastAgeMs(each) > RECENT_MS).count() <= WRONG_CLOCKS_SHARE * timed.size();
+    }
+
+    private static long leastAgeMs(Arrival arrival) {
+        return Math.floorMod(arrival.atMs + Units.MAX_LEAD_MS - arrival.fix.second() * 1000L, Units.MINUTE)
+                - Units.MAX_LEAD_MS;
     }
 
     private static boolean isBySecond(Fix fix, long timeMs) {

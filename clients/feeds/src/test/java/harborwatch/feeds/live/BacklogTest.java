@@ -96,7 +96,9 @@ final class BacklogTest {
 
     /** A hub greets a new link with each ship's last report, in any order. What is dated back by a guess must not be kept as late. */
     @ParameterizedTest(name = "up to {0} s old, seed {1}")
-    @CsvSource({"25, 1", "25, 2", "25, 3", "55, 1", "55, 2", "55, 3", "180, 1", "180, 2", "180, 3"})
+    @CsvSource({
+        "25, 1", "25, 2", "25, 3", "29, 1", "29, 2", "29, 3", "55, 1", "55, 2", "55, 3", "180, 1", "180, 2", "180, 3"
+    })
     void aHubsLastReportsAreNotDatedBackByAGuess(int oldestS, int seed) throws Exception {
         var random = new SplittableRandom(seed);
         long openedMs = 200_000;
