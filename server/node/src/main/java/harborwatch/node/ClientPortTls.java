@@ -1,5 +1,6 @@
 package harborwatch.node;
 
+import com.google.common.collect.Lists;
 import harborwatch.api.cluster.CertificateEndpoint;
 import harborwatch.node.config.NodeConfig;
 import harborwatch.node.tls.Pem;
@@ -19,7 +20,10 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,10 +149,27 @@ final class ClientPortTls {
             throw new IOException("https.key_file: " + paths.keyFile() + " is not the key of the first certificate in "
                     + paths.certificateFile());
         }
+        List<X509Certificate> needed = neededOf(List.of(chain));
         return new Keys(
                 options,
-                chain[0].getNotBefore().toInstant(),
-                chain[0].getNotAfter().toInstant());
+                Collections.max(
+                        Lists.transform(needed, each -> each.getNotBefore().toInstant())),
+                Collections.min(
+                        Lists.transform(needed, each -> each.getNotAfter().toInstant())));
+    }
+
+    /**
+     * Those that every client verifies. Clients have roots of their own, so that leaves out one in the file. It also leaves out the last of
+     * several issuers, which may be a root that another has signed for old clients.
+     */
+    private static List<X509Certificate> neededOf(List<X509Certificate> chain) {
+        List<X509Certificate> path = Stream.concat(
+                        Stream.of(chain.getFirst()),
+                        chain.stream()
+                                .skip(1)
+                                .filter(each -> !each.getSubjectX500Principal().equals(each.getIssuerX500Principal())))
+                .toList();
+        return path.size() > 2 ? path.subList(0, path.size() - 1) : path;
     }
 
     private static boolean isPair(X509KeyManager keys, String alias) throws GeneralSecurityException {

@@ -3,6 +3,7 @@ package harborwatch.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.config.ClusterFolder.Host;
 import harborwatch.node.config.NodeConfig;
@@ -11,6 +12,7 @@ import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,11 +20,18 @@ import java.security.cert.CertificateParsingException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ClientPortTlsTest {
     @AutoClose
@@ -101,6 +110,41 @@ final class ClientPortTlsTest {
         install(issuedAt(longAgo), true);
         assertThat(tls.review()).isEmpty();
         assertThat(tls.whyNotReady()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "issuer<root:expired, false",
+        "issuer<root, true",
+        "issuer<root root<root:expired, true",
+        "issuer<root root<older:expired, true",
+        "issuer<upper upper<root:expired root<older, false"
+    })
+    void aRenewalIsTakenOnlyIfTheIssuersThatClientsNeedAreValid(String issuers, boolean isTaken) throws Exception {
+        Files.writeString(
+                folder.nodeFile(1),
+                "https: {certificate_file: own.pem, key_file: own.key}\n",
+                StandardOpenOption.APPEND);
+        Credentials own = issuedAt(Instant.now());
+        install(own, true);
+        var tls = new ClientPortTls(folder.config(1), vertx, InstantSource.system());
+        var chain = new StringBuilder();
+        for (String link : Splitter.on(' ').split("north<issuer " + issuers)) {
+            List<String> parts = Splitter.onPattern("[<:]").splitToList(link);
+            var draft = new JcaX509v3CertificateBuilder(
+                    new X500Principal("CN=" + parts.get(1)),
+                    BigInteger.valueOf(chain.length() + 1L),
+                    Date.from(Instant.EPOCH),
+                    Date.from(Instant.now().plus(Duration.ofDays(parts.contains("expired") ? -1 : 90))),
+                    new X500Principal("CN=" + parts.get(0)),
+                    own.certificate().getPublicKey());
+            var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(own.key());
+            chain.append(Pem.of(new JcaX509CertificateConverter().getCertificate(draft.build(signer))));
+        }
+
+        Files.writeString(folder.path().resolve("own.pem"), chain);
+
+        assertThat(tls.review().isPresent()).isEqualTo(isTaken);
     }
 
     private static Credentials issuedAt(Instant time) {

@@ -38,6 +38,9 @@ public record ClusterFolder(Path path) {
 
     private static final Pattern NODE_FILE = Pattern.compile("node-([0-9]{1,6})\\.yaml(\\.removed)?");
 
+    private static final Pattern OWN_KEY =
+            Pattern.compile("(id|data|pid_file|listen|nodes|tls|admin_token_sha256)(\\..*)?");
+
     /** A machine, as the other nodes and the clients reach it. */
     public record Host(String name, String zone) {
         public static final String DEFAULT_ZONE = "main";
@@ -72,6 +75,10 @@ public record ClusterFolder(Path path) {
         String token = Tokens.mint();
         template.put("founders", hosts.size());
         settings.forEach((key, value) -> {
+            if (OWN_KEY.matcher(key).matches()) {
+                throw new FormatException(
+                        key + " is written for each node. To change it, edit the nodes' files afterwards");
+            }
             int dot = key.indexOf('.');
             ObjectNode section = dot < 0 ? template : template.withObjectProperty(key.substring(0, dot));
             section.set(key.substring(dot + 1), NodeFile.YAML.valueToTree(value));
@@ -207,8 +214,9 @@ public record ClusterFolder(Path path) {
         return urls;
     }
 
+    /** Not for running the node, since it leaves the files and keys that this names unchecked. */
     public NodeConfig config(int node) throws IOException {
-        return NodeFile.read(nodeFile(node));
+        return NodeFile.read(nodeFile(node), path, NodeFile.Machine.ELSEWHERE);
     }
 
     /** Whether every node's file has this value under a key, which is written as for {@link #create}. */
@@ -303,7 +311,7 @@ public record ClusterFolder(Path path) {
                 .put("authority", Pem.of(issued.authority()))
                 .put("certificate", Pem.of(issued.certificate()))
                 .put("key", Pem.of(issued.key()));
-        var _ = NodeFile.parse(file, nodeFile(self.id()), path);
+        var _ = NodeFile.parse(file, nodeFile(self.id()), path, NodeFile.Machine.ELSEWHERE);
         writePrivate(nodeFile(self.id()), NodeFile.YAML.writeValueAsString(file));
     }
 

@@ -19,8 +19,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -50,6 +52,13 @@ public final class NodeFile {
     private static final int DEFAULT_OBSERVATION_DAYS = 30;
     private static final int DEFAULT_TRAIL_DAYS = 365;
 
+    /** What a node's file refers to outside itself. */
+    record Machine(UnaryOperator<Path> checked, Map<String, String> environment) {
+        /** The operator's has neither the nodes' files nor the archive's keys, and uses none of them. */
+        static final Machine ELSEWHERE = new Machine(
+                UnaryOperator.identity(), Map.of("AWS_ACCESS_KEY_ID", "unused", "AWS_SECRET_ACCESS_KEY", "unused"));
+    }
+
     private NodeFile() {}
 
     /** Throws {@link FormatException}, naming the file and the key, if anything in it is wrong. */
@@ -59,8 +68,12 @@ public final class NodeFile {
 
     /** The paths of what the node writes are relative to {@code state}. */
     public static NodeConfig read(Path file, Path state) throws IOException {
+        return read(file, state, new Machine(NodeFile::readable, System.getenv()));
+    }
+
+    static NodeConfig read(Path file, Path state, Machine machine) throws IOException {
         try {
-            return parse(tree(file), file, state);
+            return parse(tree(file), file, state, machine);
         } catch (FormatException e) {
             throw new FormatException(file + ": " + e.getMessage());
         }
@@ -82,7 +95,7 @@ public final class NodeFile {
         }
     }
 
-    static NodeConfig parse(JsonNode tree, Path file, Path state) {
+    static NodeConfig parse(JsonNode tree, Path file, Path state, Machine machine) {
         Function<String, Path> written =
                 text -> state.toAbsolutePath().resolve(text).normalize();
         Function<String, Path> path =
@@ -100,7 +113,7 @@ public final class NodeFile {
         Section listen = top.section("listen", "http peers log");
         Path data = top.required("data", written);
         Optional<NodeConfig.Https> https =
-                https(top.section("https", "certificate_file key_file"), path.andThen(NodeFile::readable));
+                https(top.section("https", "certificate_file key_file"), path.andThen(machine.checked));
         return new NodeConfig(
                 id,
                 data,
@@ -115,10 +128,10 @@ public final class NodeFile {
                 top.optional("replaces", whole(1, MAX_NODE_ID)).orElse(0),
                 flag(top, "serve_in_minority"),
                 tuning(top),
-                archive(top),
+                archive(top, machine),
                 chart(
                         top.section("map", "geojson tiles attribution"),
-                        path.andThen(NodeFile::readable),
+                        path.andThen(machine.checked),
                         flag(top, "exercise")),
                 top.required("admin_token_sha256", matching("[0-9a-f]{64}", "64 hexadecimal digits")),
                 credentials(top.section("tls", "authority certificate key"), id),
@@ -170,7 +183,7 @@ public final class NodeFile {
                 (long) top.optional("history_gib", whole(1, 1_000_000)).orElse(DEFAULT_HISTORY_GIB) << 30);
     }
 
-    private static Optional<ArchiveSettings> archive(Section top) {
+    private static Optional<ArchiveSettings> archive(Section top, Machine machine) {
         int observationDays =
                 top.optional("archive_observation_days", whole(1, 36_500)).orElse(DEFAULT_OBSERVATION_DAYS);
         int trailDays = top.optional("archive_trail_days", whole(1, 36_500)).orElse(DEFAULT_TRAIL_DAYS);
@@ -181,7 +194,7 @@ public final class NodeFile {
                 "archive",
                 url -> new ArchiveSettings(
                         url,
-                        ObjectStore.at(url, System.getenv()),
+                        ObjectStore.at(url, machine.environment),
                         Comparators.max(least, Duration.ofDays(observationDays)),
                         Comparators.max(least, Duration.ofDays(trailDays))));
     }

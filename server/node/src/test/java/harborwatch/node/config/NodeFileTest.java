@@ -40,6 +40,28 @@ final class NodeFileTest {
     }
 
     @Test
+    void theOperatorsFolderNeedsNeitherTheArchivesKeysNorTheNodesFiles(@TempDir Path other) throws IOException {
+        var settings = Map.of(
+                "archive", "s3://bucket/coast",
+                "https.certificate_file", "/on/the/node.pem",
+                "https.key_file", "/on/the/node.key");
+        var operators = ClusterFolder.create(other, List.of(ClusterFolder.Host.LOCAL), 8400, settings);
+
+        assertThat(operators.urls()).map(Object::toString).containsExactly("https://127.0.0.1:8401");
+        assertThat(operators.add(Host.LOCAL, 0)).isEqualTo(2);
+        assertThatThrownBy(() -> NodeFile.read(operators.nodeFile(1))).hasMessageContaining("cannot read");
+    }
+
+    @Test
+    void aSettingThatWouldBeOverwrittenIsRefused(@TempDir Path other) {
+        for (String key : List.of("data", "pid_file", "listen.http")) {
+            assertThatThrownBy(() -> ClusterFolder.create(other, List.of(Host.LOCAL), 8400, Map.of(key, "/mnt/ssd")))
+                    .hasMessageContaining(key + " is written for each node");
+        }
+        assertThat(other).isEmptyDirectory();
+    }
+
+    @Test
     void aNewClustersFilesAreCompleteAndPrivate() throws IOException {
         NodeConfig config = folder.config(2);
 
