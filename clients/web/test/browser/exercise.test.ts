@@ -4,6 +4,7 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { text } from 'node:stream/consumers';
+import { setTimeout as delay } from 'node:timers/promises';
 import { beforeAll, expect, test } from 'vitest';
 import { click, Desk, LAPTOP, levelOf, soon, textOf } from '../rig/desk';
 import { circle, saveZones } from '../rig/zones';
@@ -28,10 +29,27 @@ beforeAll(() => {
 test('a recording goes into an unused cluster, again too, but into one in service only by name', async () => {
   expect(await feed('one.jsonl')).toMatch(/^0/);
   expect(await feed('one.jsonl')).toMatch(/^0/);
+  const plots = Array.from({ length: 6000 }, (_, seq) => ({
+    sensor: 'old',
+    seq,
+    time: 1e12 + 10 * seq,
+    lat: 5,
+    lon: 5,
+  }));
+  writeFileSync(inFolder('long.jsonl'), plots.map((plot) => JSON.stringify(plot)).join('\n'));
+  const stopped = desk.cluster.run('feed', '--data', desk.cluster.data, inFolder('long.jsonl'));
+  for await (const line of createInterface(stopped.stderr)) if (line.includes('feed saved=')) break;
+  // Its last reports stay unanswered.
+  desk.cluster.signal(1, 'SIGSTOP');
+  await delay(300);
+  stopped.kill('SIGKILL');
+  await once(stopped, 'exit');
+  desk.cluster.signal(1, 'SIGCONT');
   const sinceMs = Date.now();
   await desk.keepReporting({ lat: 6, lon: 6 });
   await soon(Date.now).toBeGreaterThan(sinceMs + 3000);
   expect(await feed('one.jsonl')).toMatch(/^1: .*has real traffic.*--mix-with-real-traffic/);
+  expect(await feed('long.jsonl')).toMatch(/^1: .*has real traffic/);
   expect(await feed('one.jsonl', '--mix-with-real-traffic')).toMatch(/^0/);
 });
 

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.node.tls.Pem;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -113,10 +115,18 @@ public final class ClientOptions {
         }
     }
 
-    /** Tells one cluster from another. Its authority, if it has one, outlasts a change of nodes. */
+    /** Tells one cluster from another. The key of its authority, if it has one, outlasts a change of nodes. */
     public String identity() throws IOException {
+        Optional<String> pem = authorityText();
+        return pem.isEmpty()
+                ? nodes().toString()
+                : HexFormat.of()
+                        .formatHex(Pem.certificate(pem.get()).getPublicKey().getEncoded());
+    }
+
+    public Optional<String> authorityText() throws IOException {
         Path pem = authorityFile();
-        return pem == null ? nodes().toString() : Files.readString(pem, StandardCharsets.ISO_8859_1);
+        return pem == null ? Optional.empty() : Optional.of(Files.readString(pem, StandardCharsets.ISO_8859_1));
     }
 
     private @Nullable Path authorityFile() {

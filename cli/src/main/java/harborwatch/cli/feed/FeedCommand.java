@@ -132,20 +132,22 @@ final class FeedCommand implements Callable<Integer> {
     private boolean replay(HarborClient client, Path file) throws IOException, InterruptedException {
         String path = file.toRealPath().toString();
         String source = path + " " + Files.size(file) + " " + Files.getLastModifiedTime(file);
-        // A recording can wait, so a wrong address ends the command at once. Unanswered reports cannot.
+        // What was left unanswered is as false to another cluster as the rest of the recording.
+        Path ownSpool = spoolFor(cluster.identity() + " " + path);
         try (var guard = new ReplayGuard(StateOption.usualPath("replay", cluster.identity()))) {
-            if (!Feed.hasUnanswered(spoolFor(path)) || !(mixes || guard.hasAdmitted())) {
+            // A recording can wait, so a wrong address ends the command at once.
+            if (!mixes || !Feed.hasUnanswered(ownSpool)) {
                 client.awaitNode();
                 client.get("/v1/whoami");
-                if (!mixes) {
-                    guard.check(client);
-                }
+            }
+            if (!mixes) {
+                guard.check(client);
             }
             try (Timeline timeline = options.timeline(file)) {
                 if (!mixes) {
                     guard.markAsReplaying();
                 }
-                return FeedRun.replay(client, spoolFor(path), source, timeline);
+                return FeedRun.replay(client, ownSpool, source, timeline);
             }
         }
     }

@@ -32,11 +32,6 @@ final class ReplayGuard implements AutoCloseable {
         this.mark = mark;
     }
 
-    /** Whether a recording has been let into that cluster before. */
-    boolean hasAdmitted() {
-        return Files.exists(mark);
-    }
-
     /** Throws if the cluster has lately had reports that were no replay's. */
     void check(HarborClient client) throws IOException {
         long askedMs = System.currentTimeMillis();
@@ -52,7 +47,8 @@ final class ReplayGuard implements AutoCloseable {
             }
             throw e;
         }
-        long replayedUntilMs = hasAdmitted() ? Files.getLastModifiedTime(mark).toMillis() + SLACK_MS : 0;
+        long replayedUntilMs =
+                Files.exists(mark) ? Files.getLastModifiedTime(mark).toMillis() + SLACK_MS : 0;
         if (silentMs.orElse(Long.MAX_VALUE) < IN_SERVICE_FOR_MS && askedMs - silentMs.getAsLong() > replayedUntilMs) {
             throw refusal(
                     "this cluster has real traffic: a sensor reported %d s ago".formatted(silentMs.getAsLong() / 1000));

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harborwatch.cli.access.ClientOptions;
 import harborwatch.feeds.live.StateFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,8 +26,19 @@ final class StateOption {
     private @Nullable Path file;
 
     StateFile of(String command, ClientOptions cluster, String socket, String bbox) throws IOException {
-        return new StateFile(
-                file != null ? file : usualPath(command, String.join(" ", cluster.identity(), socket, bbox)));
+        if (file != null) {
+            return new StateFile(file);
+        }
+        UnaryOperator<String> purpose = identity -> String.join(" ", identity, socket, bbox);
+        Path usual = usualPath(command, purpose.apply(cluster.identity()));
+        // 0.14.0 named it by the whole text of ca.pem.
+        Optional<Path> earlier = cluster.authorityText()
+                .map(text -> usualPath(command, purpose.apply(text)))
+                .filter(Files::exists);
+        if (earlier.isPresent()) {
+            Files.move(earlier.get(), usual, StandardCopyOption.REPLACE_EXISTING);
+        }
+        return new StateFile(usual);
     }
 
     static Path usualPath(String command, String purpose) {

@@ -37,6 +37,18 @@ final class ClientOptionsTest {
     }
 
     @Test
+    void aClustersIdentityOutlastsTheRemovalOfANode() throws IOException {
+        ClientOptions options = options(Map.of(), "--data", drill.path().toString());
+        String identity = options.identity();
+        String authority = options.authorityText().orElseThrow();
+
+        drill.retire(List.of(drill.add(ClusterFolder.Host.LOCAL, 0)), List.of(1));
+
+        assertThat(options.authorityText().orElseThrow()).isNotEqualTo(authority);
+        assertThat(options.identity()).isEqualTo(identity);
+    }
+
+    @Test
     void theEnvironmentGivesWhatNoOptionDoes() throws IOException {
         assertThat(options(ofReal).nodes()).map(URI::getHost).containsExactly("north", "south");
         assertThat(options(ofReal, "--url", "https://west:8403").token()).isEqualTo("real");
