@@ -12,4 +12,5 @@
 **The fix.** Points that fill a gap in a named or shown track's trail are published in the record that confirms their reports, whatever the budget. Whatever else waits is published before a cell is given up.
 A takeover can still lose a small correction of points that are already there.
 
-**What failed.** Doing the same for a nameless piece of a backlog joined a neighbour's plots to a ship's trail, since the piece was judged on its first few plots. Such a piece [still waits](nameless-backlog-lost-in-takeover.md).
+**What failed.** A new tracker has no trails, so at first every late plot seemed to fill a gap. A takeover as a storm began then refused reports in 4 more of 12 seeds. A plot now counts only after a point that this tracker has published.
+Doing the same for a nameless piece of a backlog joined a neighbour's plots to a ship's trail, since the piece was judged on its first few plots. Such a piece [still waits](nameless-backlog-lost-in-takeover.md).

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /**
  * Uses late reports in event time.
@@ -107,20 +108,32 @@ public final class LateReports {
         double gain = (thought.xx + thought.yy) * (place.ee + place.nn) / (4 * place.determinant());
         float altM = Float.isNaN(report.altM) ? track.altM() : report.altM;
         boolean isInAGap = tracks.trails.add(track, report.timeMs, thought, place, altM);
-        note(track, contest.evidence, gain, isInAGap);
+        note(track, contest.evidence, gain, isInAGap && (report.hasIdentity() || wasDrawnBefore(track, report.timeMs)));
+    }
+
+    /** After a takeover all of a trail seems to be a gap, though users have it. */
+    private static boolean wasDrawnBefore(Track track, long timeMs) {
+        Trail trail = track.trail;
+        return trail != null
+                && IntStream.rangeClosed(0, trail.before((int) timeMs)).anyMatch(trail::isPublished);
     }
 
     /** Call it for each report that has started a track or updated its filter. */
     public void noteAtHead(Track track, Report report, double evidence) {
         track.isBehind = report.isLate() && (track.isBehind || report.timeMs >= track.timeMs);
         if (report.isLate()) {
-            Trail trail = track.trail;
-            note(
-                    track,
-                    evidence,
-                    Trails.GAIN_IN_LULL,
-                    trail != null && trail.size() > 0 && !trail.isPublished(trail.size() - 1));
+            note(track, evidence, Trails.GAIN_IN_LULL, hasLeftAWaypoint(track));
+            track.backlog.waypointMs = track.waypointMs;
         }
+    }
+
+    /** True if the track has left one since its last late report, which no row has shown. */
+    private static boolean hasLeftAWaypoint(Track track) {
+        Trail trail = track.trail;
+        return track.waypointMs != track.backlog.waypointMs
+                && trail != null
+                && trail.size() > 0
+                && !trail.isPublished(trail.size() - 1);
     }
 
     /** Call it at each review of a track. A stray late report now and then is not worth a revision. */
@@ -130,8 +143,8 @@ public final class LateReports {
         }
     }
 
-    /** Call it once a step, after the reports. It is a part of their work, so no budget puts it off. */
-    public void fillGaps() {
+    /** It uses up the allowance, but is not put off by it. The step's reports bound it. */
+    private void fillGaps() {
         // A merge adds its survivor to the list.
         for (int i = 0; i < withGapsFilled.size(); i++) {
             Track track = withGapsFilled.get(i);
@@ -151,8 +164,9 @@ public final class LateReports {
         fillGaps();
     }
 
-    /** Call it once a step, after {@link #fillGaps}. */
+    /** Call it once a step, after the reports. */
     public void refilter(Allowance allowance) {
+        fillGaps();
         for (int i = 0; i < due.size() && allowance.spend(Meter.REFILTER); i++) {
             refilterIfOwed(due.get(i));
         }
@@ -165,6 +179,8 @@ public final class LateReports {
                 refilterIfAwaited(track);
             }
         }
+        // For the survivors of those merges.
+        fillGaps();
     }
 
     private void refilterIfAwaited(Track track) {

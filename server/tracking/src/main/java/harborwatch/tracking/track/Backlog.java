@@ -11,6 +11,9 @@ public final class Backlog {
     /** They have added waypoints that users lack, which this step must publish. */
     public boolean fillsAGap;
 
+    /** The track's newest waypoint, as of the last of them that moved it on. */
+    public int waypointMs;
+
     /** What they say for its object having been there, as log odds. */
     public float lateEvidence;
 }
