@@ -161,7 +161,8 @@ paths:
       operationId: addNote
       summary: Adds a note that all officers see
       description: >-
-        The cluster keeps up to 500 notes.
+        The cluster keeps up to 500 notes. A request is safe to repeat for a minute. After that, the same words make a second note.
+        A note follows an identity that a supervisor gave only while its own track is known to have kept it.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       requestBody:
