@@ -92,6 +92,7 @@ final class Calls {
         List<Ending> surelyAfter = after.stream()
                 .filter(end -> !wasShown || end.shown() != null || end.sensor().equals(signal.sensor()))
                 .filter(end -> end.isSurelyAfter(signal, nowMs))
+                .filter(end -> call.isOnTrack || !end.isOnlyNear(signal))
                 .toList();
         if (!surelyAfter.isEmpty()) {
             boolean hasAlert = after.stream().anyMatch(end -> end.hasShown(signal))
@@ -174,7 +175,7 @@ final class Calls {
     private Stream<Case> ownCasesOf(Call call, Fleet fleet) {
         Signal signal = call.signal;
         if (call.isOfTrack()) {
-            return cases.onTrack(call.track).stream();
+            return cases.onTrack(call.track).stream().sorted(Comparator.comparing(one -> !one.made.names(call.track)));
         }
         var own = new ArrayList<>(cases.onTrack(call.track));
         if (signal.track() != 0) {
@@ -343,9 +344,7 @@ final class Calls {
         if (current.quote(signal, nowMs)) {
             current.soundForWords(signal.text(), nowMs);
         }
-        if (signal.isOfficers() && signal.priority().compareTo(current.alert.priority) >= 0) {
-            current.alert.sensor = signal.sensor();
-        }
+        current.credit(signal.sensor(), priority, signal.text());
         if (signal.type() == Signal.Type.MENTION) {
             current.keepMention(signal);
         }

@@ -399,6 +399,19 @@ final class Case {
                         alert.text));
     }
 
+    /**
+     * For a call that has been quoted, before it raises the priority. Readers take the sensor for the one whose words are shown,
+     * and know by it whether an officer gave the place.
+     */
+    void credit(@Nullable String sensor, Priority priority, @Nullable String words) {
+        boolean isOfficers = Signal.isOfficer(sensor);
+        int rise = priority.compareTo(alert.priority);
+        boolean leads = isOfficers == Signal.isOfficer(alert.sensor)
+                ? isOfficers && words != null && words.equals(alert.text) && rise >= 0
+                : rise > 0 || (isOfficers && rise == 0);
+        alert.sensor = leads ? sensor : alert.sensor;
+    }
+
     boolean quote(Signal signal, long nowMs) {
         return quote(signal.sensor(), signal.text(), Gravity.ofWords(signal), nowMs);
     }
@@ -638,12 +651,12 @@ final class Case {
     /** Releases up to 0.14.0 keep no calls. What the alert shows stands for each officer's, and its id for those of sensors. */
     void guessCalls() {
         witnesses.sensors().forEach(sensor -> guessCall(sensor, witnesses.lastOf(sensor)));
-        wordsGravity = Gravity.ofWords(alert.priority, alert.emergency);
+        wordsGravity = Gravity.ofWords(alert.priority, alert.emergency, isOfficers());
         trace.gravity = Gravity.ofPlace(alert.priority, alert.emergency, isOfficers());
     }
 
     void guessCall(String sensor, long dateMs) {
-        if (!sensor.startsWith(Signal.OFFICER) || (alert.identity == null && alert.place == null)) {
+        if (!Signal.isOfficer(sensor) || (alert.identity == null && alert.place == null)) {
             made.addHeard(alert.id);
             return;
         }

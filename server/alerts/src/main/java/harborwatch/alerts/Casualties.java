@@ -9,6 +9,7 @@ import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Sighting;
 import harborwatch.model.alert.Signal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,6 +22,9 @@ final class Casualties {
 
     /** A plot cannot say that a transponder has stopped signalling. */
     private static final long HOLD_ON_PLOTS_MS = 1_800_000;
+
+    private static final Comparator<Case> GRAVEST_LAST =
+            Comparator.comparingInt(one -> Gravity.ofWords(one.alert.priority, one.alert.emergency, one.isOfficers()));
 
     private final Cases cases;
     private final Raiser raiser;
@@ -67,7 +71,8 @@ final class Casualties {
             return older.trace.fits(craft, fleet);
         }
         if (older.track != 0 || younger.track != 0) {
-            return older.track == younger.track;
+            // The tracker may have merged two boats that have come together.
+            return older.track == younger.track && !older.made.areForAnotherCraftThan(younger.made);
         }
         return older.calledAs != Identity.NONE
                 && older.sought == null
@@ -99,8 +104,10 @@ final class Casualties {
                 .filter(one -> one.isActive() || (one.isOpen() && one.alert.track != track))
                 .forEach(one -> describe(one, craft));
         if (craft != null && (isAnswered || !own.isEmpty())) {
-            Case shown =
-                    own.stream().filter(one -> signals(one, craft)).findAny().orElse(null);
+            Case shown = own.stream()
+                    .filter(one -> signals(one, craft))
+                    .max(GRAVEST_LAST)
+                    .orElse(null);
             fleet.mark(
                     track, shown == null ? Emergency.NONE : shown.alert.emergency, shown == null ? 0 : shown.heardMs);
         }
@@ -232,6 +239,8 @@ final class Casualties {
         if (younger.isCall() && !older.isCall()) {
             older.becomeCall();
         }
+        boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, younger.wordsGravity, nowMs);
+        older.credit(younger.alert.sensor, younger.alert.priority, younger.alert.text);
         older.raiseTo(younger.alert.priority, nowMs);
         older.signal(younger.alert.emergency, nowMs);
         boolean isNews = (older.alert.isStale && !younger.alert.isStale)
@@ -242,7 +251,6 @@ final class Casualties {
         if (isNews) {
             older.soundAgain(nowMs);
         }
-        boolean hasOtherWords = older.quote(younger.alert.sensor, younger.alert.text, younger.wordsGravity, nowMs);
         if (hasOtherWords && younger.alert.acknowledged == null) {
             older.soundForWords(younger.alert.text, nowMs);
         }
@@ -260,9 +268,6 @@ final class Casualties {
         if (younger.alert.shelved == null && older.alert.shelved != null) {
             older.alert.shelved = null;
             older.shelvedIn = older.alert.version + 1;
-        }
-        if (younger.isOfficers() && !older.isOfficers() && younger.alert.priority == older.alert.priority) {
-            older.alert.sensor = younger.alert.sensor;
         }
         older.made.addAll(younger.made);
         older.sought = older.sought == null && older.track == 0 ? younger.sought : older.sought;

@@ -106,6 +106,16 @@ record Ending(
                 && shown.gist.includesAll(called.gist);
     }
 
+    /** Whether it is a close that never had this nameless call, which may so be another casualty's. */
+    boolean isOnlyNear(Signal call) {
+        return call.identity() == null
+                && !closedKeys.isEmpty()
+                && !closedKeys.contains(call.key())
+                && call.place() != null
+                && craft.place() != null
+                && call.place().metresTo(craft.place()) > Trace.ONE_PLACE_M;
+    }
+
     /** By its sensor's clock, however wrong, unless that has been put right since. */
     boolean followsOwnCallsIn(Case called) {
         boolean wasCorrected = !isOnTime(saidMs, madeMs)

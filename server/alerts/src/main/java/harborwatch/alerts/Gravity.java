@@ -34,11 +34,12 @@ final class Gravity {
     }
 
     static int ofWords(Signal call) {
-        return ofWords(call.priority(), call.emergency());
+        return ofWords(call.priority(), call.emergency(), call.isOfficers());
     }
 
-    static int ofWords(Priority priority, Emergency kind) {
-        return priority.ordinal() + LEAST_FIRST.indexOf(kind);
+    /** Of two calls that are as grave, an officer's leads. */
+    static int ofWords(Priority priority, Emergency kind, boolean isOfficers) {
+        return 2 * (priority.ordinal() + LEAST_FIRST.indexOf(kind)) + (isOfficers ? 1 : 0);
     }
 
     static int ofPlace(Signal call) {

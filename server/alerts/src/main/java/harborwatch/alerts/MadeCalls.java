@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A case's calls as they were made: those of officers whole, and the newest of the sensors' by {@link Signal#key}. */
 final class MadeCalls {
@@ -69,6 +70,22 @@ final class MadeCalls {
 
     boolean names(long track) {
         return track != 0 && entered.values().stream().anyMatch(call -> call.track() == track);
+    }
+
+    /** Whether officers have chosen tracks for both, and have given them neither a track nor an identity in common. */
+    boolean areForAnotherCraftThan(MadeCalls others) {
+        return namesATrack()
+                && others.namesATrack()
+                && entered.values().stream()
+                        .noneMatch(call -> others.names(call.track()) || others.hasOneFor(call.identity()));
+    }
+
+    private boolean namesATrack() {
+        return entered.values().stream().anyMatch(call -> call.track() != 0);
+    }
+
+    private boolean hasOneFor(@Nullable String identity) {
+        return identity != null && entered.values().stream().anyMatch(call -> identity.equals(call.identity()));
     }
 
     Collection<Signal> officers() {

@@ -63,7 +63,7 @@ record Memory(Tables tables, Canceller canceller) {
         guessed.calledAs =
                 alert.identity() == null ? Identity.NONE : Identity.keyOf(TypedIdentity.inOneForm(alert.identity()));
         guessed.saidMs = guessed.stands() ? nowMs : alert.raisedMs();
-        if (alert.sensor() != null && alert.sensor().startsWith(Signal.OFFICER)) {
+        if (alert.sensor() != null && Signal.isOfficer(alert.sensor())) {
             guessed.guessCall(alert.sensor(), alert.calledMs());
         }
         guessed.guessCalls();

@@ -22,7 +22,7 @@ final class Trace {
     private static final long FOLLOWS_EVERY_MS = 10_000;
 
     /** Positions that are so close are one. */
-    private static final double ONE_PLACE_M = 50;
+    static final double ONE_PLACE_M = 50;
 
     private static final double ONE_TYPED_PLACE_M = 10;
 

@@ -20,6 +20,7 @@ import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -710,6 +711,70 @@ final class DistressSignalsTest {
 
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.track() == caller.id);
         assertThat(caller.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
+    void aCloseDoesNotSwallowTheLateCallOfARaftNearby() {
+        Hear first = word(CALL, "sat", null, Coast.north(0), 0);
+        Hear second = word(CALL, "sat", null, Coast.north(150), 0);
+        coast.tell(0, first);
+        act(Action.CLOSE, coast.only());
+        coast.pass(5_000);
+
+        assertThat(coast.tell(0, first).result()).isEqualTo(Result.OVER);
+        assertThat(coast.tell(0, second).result()).isEqualTo(Result.LISTED);
+        assertThat(coast.active()).singleElement().matches(alert -> alert.doubt() != null);
+    }
+
+    @Test
+    @KnownBug("slow-call-after-lone-cancellation-is-inactive")
+    void aNewCallOfAClockThatHasBeenSeenToBeSlowIsActiveAfterALoneCancellation() {
+        for (String identity : List.of("uas:1", "uas:2", SHIP)) {
+            if (identity.equals(SHIP)) {
+                say(CANCELLATION, "dsc", 0);
+            }
+            coast.pass(10_000);
+            long saidMs = coast.nowMs - 20_000;
+            coast.tell(0, new Hear(new Signal(CALL, DISTRESS, "slow", identity, saidMs, saidMs, null, null), "feed"));
+        }
+
+        assertThat(coast.active()).map(Alert::identity).contains(SHIP);
+    }
+
+    @Test
+    @KnownBug("repeat-with-old-place-outlasts-cancellation")
+    void aCallWithAWrongPlaceAndItsRepeatAsAReportHaveOneAlert() {
+        coast.ship(0, SHIP, 5_000);
+        coast.tell(0, word(CALL, "dsc", SHIP, Coast.north(0), 0));
+        Ship repeat = coast.ship(0, SHIP, 0);
+        repeat.isOnlyCalled = true;
+        repeat.reports("dsc", DISTRESS);
+        coast.pass(3_000);
+
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("old-wild-fix-invents-casualty")
+    void aCallWithNoPlaceHasOneAlertJustAfterAWildFix() {
+        coast.ship(0, SHIP, 0);
+        coast.ship(0, SHIP, 200_000).isUnconfirmed = true;
+
+        say(CALL, "dsc", 0);
+
+        assertThat(coast.active()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("one-casualty-sounds-twice")
+    void aCallWithNoPlaceAndItsCraftsFirstFixOnAnotherShardSoundOnce() {
+        coast.step();
+        coast.ship(0, SHIP, 0).reports("ais", DISTRESS);
+
+        coast.tell(1, word(CALL, "dsc", SHIP, null, 0));
+        coast.pass(3_000);
+
+        assertThat(coast.alerts).hasSize(1);
     }
 
     @Test

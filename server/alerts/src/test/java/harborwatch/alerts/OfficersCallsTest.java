@@ -282,6 +282,60 @@ final class OfficersCallsTest {
         assertThat(spare.only()).matches(alert -> alert.isActive() && !alert.isStale());
     }
 
+    @Test
+    void callsForTwoBoatsStayTwoAlertsIfTheirTracksAreMerged() {
+        Ship first = coast.ship(0, NAMELESS, 0);
+        Ship second = coast.ship(0, NAMELESS, 30);
+        coast.tell(0, on(first, DISTRESS, "on fire"));
+        coast.tell(0, on(second, MAN_OVERBOARD, "skipper gone"));
+
+        second.mergesInto(first);
+        coast.step();
+        assertThat(first.emergency).isEqualTo(MAN_OVERBOARD);
+        act(Action.CLOSE, coast.active().getLast());
+
+        assertThat(coast.active()).map(Alert::text).containsExactly("on fire");
+        assertThat(first.emergency).isEqualTo(DISTRESS);
+    }
+
+    @Test
+    void theWordsThatAreShownKeepTheirOfficersName() {
+        Ship ship = coast.ship(0, SHIP, 0);
+        coast.tell(0, on(ship, DISTRESS, "on fire"));
+
+        coast.tell(
+                0,
+                new Hear(
+                        new Signal(
+                                Signal.Type.CALL,
+                                DISTRESS,
+                                "officer:Boris",
+                                SHIP,
+                                coast.nowMs,
+                                coast.nowMs,
+                                null,
+                                "4 aboard"),
+                        "boris"));
+
+        assertThat(coast.only()).extracting(Alert::sensor, Alert::text).containsExactly("officer:Anna", "on fire");
+        assertThat(notes()).contains("officer:Boris heard: 4 aboard");
+    }
+
+    @Test
+    void aSensorsCallThatJoinsAnOfficersMarkReachesANamesakeAsTheSensors() {
+        coast.ship(0, SHIP, 0);
+        coast.tell(0, call(NONE, SHIP, null, "MARK", 0));
+        coast.tell(0, sensors(Signal.Type.CALL, SHIP, null));
+
+        Ship namesake = coast.ship(1, SHIP, 50_000);
+        coast.pass(20_000);
+
+        assertThat(coast.active())
+                .filteredOn(alert -> alert.track() == namesake.id)
+                .map(Alert::sensor)
+                .containsExactly("dsc");
+    }
+
     private List<String> notes() {
         return coast.only().notes().stream().map(Alert.Note::text).toList();
     }

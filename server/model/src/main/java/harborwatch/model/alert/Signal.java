@@ -103,7 +103,11 @@ public record Signal(
     }
 
     public boolean isOfficers() {
-        return type != Type.CANCELLATION && sensor.startsWith(OFFICER);
+        return type != Type.CANCELLATION && isOfficer(sensor);
+    }
+
+    public static boolean isOfficer(@Nullable String sensor) {
+        return sensor != null && sensor.startsWith(OFFICER);
     }
 
     /** Equal for a call and its resends. One for a track may be sent again with that track's newer position. */
