@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import harborwatch.model.CellMap;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Kind;
 import harborwatch.model.Lineage;
@@ -13,11 +14,13 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
+import harborwatch.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
@@ -39,6 +42,25 @@ class UpdateReaderTest {
 
     @AutoClose
     private final HarborClient client = new HarborClient(List.of(first.url(), second.url()), "t");
+
+    @Test
+    @KnownBug("added-nodes-are-never-used")
+    void aReaderMovesToANodeThatItWasNotGiven() throws Exception {
+        first.on(
+                "/v1/routes",
+                exchange -> FakeNode.reply(
+                        exchange, 200, SenderTest.routes(new CellMap(9, 1), "[1]", Map.of(1, first, 2, second))));
+        first.on(PATH, exchange -> stream(exchange, cursor(Format.JSON, "a+1")));
+        var hasMoved = new CompletableFuture<Boolean>();
+        second.on(PATH, _ -> hasMoved.complete(true));
+
+        try (var ofFirst = new HarborClient(List.of(first.url()), "t");
+                var _ = ofFirst.updates(new UpdateQuery(Format.JSON, true, List.of(), null), _ -> {})) {
+            first.on(PATH, exchange -> FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}"));
+
+            assertThat(hasMoved).succeedsWithin(Duration.ofSeconds(4));
+        }
+    }
 
     @Test
     void closingLetsTheConsumerFinishItsCall() throws Exception {

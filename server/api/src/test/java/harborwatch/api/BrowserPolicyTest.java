@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A console leaves a dead node only if its page may call the others, and they let it. */
 final class BrowserPolicyTest {
+    private static final String REMOVED = "https://west:8404";
+
     private final TestServer client = new TestServer(TestServer.ROOMY);
     private final Vertx vertx = Vertx.vertx();
 
@@ -46,6 +48,14 @@ final class BrowserPolicyTest {
     }
 
     @Test
+    void aPageThatARemovedNodeServedMayCallTheOthersButNoPageMayCallThatNode() throws IOException {
+        HttpHeaders ofPage = pageHeaders("https://north:8401", REMOVED);
+
+        assertThat(ofPage.firstValue("Access-Control-Allow-Origin")).contains(REMOVED);
+        assertThat(ofPage.firstValue("Content-Security-Policy").orElseThrow()).doesNotContain(REMOVED);
+    }
+
+    @Test
     @KnownBug("other-name-freezes-console")
     void soIsOneThatWasOpenedUnderItsFullName() throws IOException {
         String origin = "https://north.coast.example:8401";
@@ -55,7 +65,8 @@ final class BrowserPolicyTest {
     }
 
     private HttpHeaders pageHeaders(String nodeUrl, String origin) throws IOException {
-        var config = new ApiConfig("127.0.0.1", 0, null, () -> List.of(nodeUrl), List.of(), TestServer.ROOMY);
+        var config = new ApiConfig(
+                "127.0.0.1", 0, null, () -> List.of(nodeUrl), () -> List.of(REMOVED), List.of(), TestServer.ROOMY);
         var tokens = new Tokens(Tokens.hash(TestServer.ADMIN), client.node, client.node);
         int port = ApiServer.start(vertx, config, tokens, new PrometheusRegistry(), List.of())
                 .port();

@@ -303,7 +303,14 @@ final class HttpFront implements AutoCloseable {
         List<String> tileOrigins = config.chart().tiles().stream()
                 .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
                 .toList();
-        var api = new ApiConfig(address.host(), address.port(), tls.keys(), this::nodeUrls, tileOrigins, limits);
+        var api = new ApiConfig(
+                address.host(),
+                address.port(),
+                tls.keys(),
+                () -> nodeUrls(false),
+                () -> nodeUrls(true),
+                tileOrigins,
+                limits);
         ApiServer started = ApiServer.start(vertx, api, tokens, metrics, endpoints);
         server = started;
         vertx.setPeriodic(
@@ -381,10 +388,10 @@ final class HttpFront implements AutoCloseable {
         vertx.close().await();
     }
 
-    private List<String> nodeUrls() {
+    private List<String> nodeUrls(boolean areRemoved) {
         Topology topology = cluster.topology();
         return Stream.concat(config.nodes().stream(), topology.members().values().stream())
-                .filter(member -> !topology.is(member.id(), Standing.REMOVED))
+                .filter(member -> topology.is(member.id(), Standing.REMOVED) == areRemoved)
                 .map(Member::url)
                 .distinct()
                 .toList();

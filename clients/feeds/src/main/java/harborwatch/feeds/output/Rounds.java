@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,8 @@ public final class Rounds implements ViewListener {
 
     private static final Logger log = LoggerFactory.getLogger(Rounds.class);
     private static final long RETRY_MS = 200;
+    /** Longer than a move to another node. */
+    private static final long NO_PICTURE_MS = 5_000;
 
     private final long intervalMs;
     private final Format format;
@@ -40,6 +44,7 @@ public final class Rounds implements ViewListener {
     private PictureAge age = new PictureAge(0);
     private CompletableFuture<Void> leaving = new CompletableFuture<>();
     private long dueAtElapsedMs;
+    private long pictureAtElapsedMs;
 
     /** The cluster's time when this began. The tracks are dated by that, and this machine's clock may be wrong. */
     private long originMs;
@@ -55,6 +60,14 @@ public final class Rounds implements ViewListener {
     public static void run(HarborClient client, Bbox box, Duration interval, Format format, Outlet outlet)
             throws IOException, InterruptedException {
         var rounds = new Rounds(interval, format, outlet, Ticker.systemTicker());
+        try (var watch =
+                Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())) {
+            var _ = watch.scheduleWithFixedDelay(rounds::sendEmptyIfOverdue, RETRY_MS, RETRY_MS, TimeUnit.MILLISECONDS);
+            follow(client, box, rounds);
+        }
+    }
+
+    private static void follow(HarborClient client, Bbox box, Rounds rounds) throws IOException, InterruptedException {
         boolean isWaiting = false;
         while (true) {
             CompletableFuture<Void> isBehind = rounds.beginView();
@@ -78,10 +91,20 @@ public final class Rounds implements ViewListener {
     }
 
     /** It completes if the view falls behind. A new one is rid of the old frames that wait in the link. */
-    CompletableFuture<Void> beginView() {
+    synchronized CompletableFuture<Void> beginView() {
         age = new PictureAge(running.elapsed().toMillis());
         leaving = new CompletableFuture<>();
         return leaving;
+    }
+
+    /** Without a majority no node gives frames, and silence would look like empty water. Before its first round it knows no time to state. */
+    synchronized void sendEmptyIfOverdue() {
+        long elapsedMs = running.elapsed().toMillis();
+        if (originMs != 0 && elapsedMs - pictureAtElapsedMs >= NO_PICTURE_MS && elapsedMs >= dueAtElapsedMs) {
+            dueAtElapsedMs = elapsedMs + intervalMs;
+            List<Integer> missing = shardsSeen.isEmpty() ? List.of(0) : List.copyOf(shardsSeen);
+            outlet.sendRound(format.round(List.of(), missing, originMs + elapsedMs));
+        }
     }
 
     static List<byte[]> spell(Format format, Collection<Track> tracks, List<Integer> staleShards, long nowMs) {
@@ -97,11 +120,12 @@ public final class Rounds implements ViewListener {
     public void onChange(Track track) {}
 
     @Override
-    public void onFrame(ViewReader view, ViewReader.Frame frame, int bytes) {
+    public synchronized void onFrame(ViewReader view, ViewReader.Frame frame, int bytes) {
         long elapsedMs = running.elapsed().toMillis();
         if (!frame.hasPicture() || leaving.isDone()) {
             return;
         }
+        pictureAtElapsedMs = elapsedMs;
         // A frame has the time of its stalest shard, which stands still while that is away.
         long frameMs = frame.staleShards().isEmpty()
                 ? frame.logTime()

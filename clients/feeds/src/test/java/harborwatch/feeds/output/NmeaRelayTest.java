@@ -12,6 +12,7 @@ import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader;
 import harborwatch.model.ViewReader.Track;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -99,6 +100,50 @@ final class NmeaRelayTest {
             assertThat(alarms).hasSize(5);
             assertThat(agesS).hasSize(8).endsWith(10L, 9L);
         }
+    }
+
+    @Test
+    void whileNoNodeGivesAPictureEachRoundSaysSo() throws IOException {
+        var elapsedS = new AtomicLong();
+        var alarmsS = new ArrayList<Long>();
+        try (var receiver = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                var outlet = new Outlet(Endpoint.parse("udp://127.0.0.1:" + receiver.getLocalPort()))) {
+            var rounds = new Rounds(
+                    Duration.ofSeconds(2),
+                    (_, stale, nowMs) -> {
+                        stale.forEach(_ -> alarmsS.add((nowMs - NOW) / 1000));
+                        return List.of();
+                    },
+                    outlet,
+                    new Ticker() {
+                        @Override
+                        public long read() {
+                            return TimeUnit.SECONDS.toNanos(elapsedS.get());
+                        }
+                    });
+            for (int second = 0; second < 30; second++, elapsedS.incrementAndGet()) {
+                if (second <= 10 || second >= 20) {
+                    rounds.onFrame(new ViewReader(), frameOf(second), 0);
+                }
+                rounds.sendEmptyIfOverdue();
+            }
+        }
+
+        assertThat(alarmsS).containsExactly(15L, 17L, 19L);
+    }
+
+    @Test
+    @KnownBug("restarted-output-leaves-distress-target")
+    void aTargetThatWentDuringARestartIsTakenBack() {
+        var before = new TrackNumbers(100, state);
+        before.beginRound(NOW);
+        assertThat(before.number(track(1, ARGO), NOW)).isPresent();
+        assertThat(before.endRound(List.of(), NOW)).isEmpty();
+
+        var after = new TrackNumbers(100, state);
+        after.beginRound(NOW + 5_000);
+
+        assertThat(after.endRound(List.of(), NOW + 5_000)).hasSize(1);
     }
 
     private static ViewReader.Frame frameOf(int second) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param port 0 for any free port
  * @param tls needed on any address but loopback
  * @param nodeUrls every node's address, as in {@code https://host:port}: the page may call them, and be served by them
+ * @param removedUrls those of removed nodes. The page may not call them, but one that they served may still be open
  * @param tileOrigins the other origins from which the page may load map data
  */
 public record ApiConfig(
@@ -18,5 +19,17 @@ public record ApiConfig(
         int port,
         @Nullable KeyCertOptions tls,
         Supplier<List<String>> nodeUrls,
+        Supplier<List<String>> removedUrls,
         List<String> tileOrigins,
-        Limits limits) {}
+        Limits limits) {
+    /** For a cluster from which no node has been removed. */
+    public ApiConfig(
+            String host,
+            int port,
+            @Nullable KeyCertOptions tls,
+            Supplier<List<String>> nodeUrls,
+            List<String> tileOrigins,
+            Limits limits) {
+        this(host, port, tls, nodeUrls, List::of, tileOrigins, limits);
+    }
+}

@@ -5,7 +5,9 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +30,10 @@ final class BrowserPolicy {
                 .putHeader("X-Content-Type-Options", "nosniff")
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
         String origin = request.request().getHeader(HttpHeaders.ORIGIN);
-        if (origin != null && nodeOrigins().anyMatch(origin::equals)) {
+        if (origin != null
+                && Stream.of(config.nodeUrls(), config.removedUrls())
+                        .flatMap(BrowserPolicy::originsOf)
+                        .anyMatch(origin::equals)) {
             // The console's view asks with credentials only to get connections of its own.
             response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
                     .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, "ETag")
@@ -48,7 +53,7 @@ final class BrowserPolicy {
     }
 
     void applyToPage(RoutingContext request) {
-        String sources = Stream.concat(nodeOrigins(), config.tileOrigins().stream())
+        String sources = Stream.concat(originsOf(config.nodeUrls()), config.tileOrigins().stream())
                 // A policy cannot name an IPv6 address.
                 .map(origin -> IPV6_HOST.matcher(origin).replaceFirst("*"))
                 .distinct()
@@ -80,8 +85,8 @@ final class BrowserPolicy {
     }
 
     /** People type localhost for 127.0.0.1. */
-    private Stream<String> nodeOrigins() {
-        return config.nodeUrls().get().stream()
+    private static Stream<String> originsOf(Supplier<List<String>> urls) {
+        return urls.get().stream()
                 .map(BrowserPolicy::originOf)
                 .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
                 .distinct();
