@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -50,14 +51,19 @@ class UpdateReaderTest {
                 "/v1/routes",
                 exchange -> FakeNode.reply(
                         exchange, 200, SenderTest.routes(new CellMap(9, 1), "[1]", Map.of(1, first, 2, second))));
-        first.on(PATH, exchange -> stream(exchange, cursor(Format.JSON, "a+1")));
+        var isCutOff = new AtomicBoolean();
+        first.on(PATH, exchange -> {
+            if (isCutOff.getAndSet(true)) {
+                FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}");
+            } else {
+                stream(exchange, cursor(Format.JSON, "a+1"));
+            }
+        });
         var hasMoved = new CompletableFuture<Boolean>();
         second.on(PATH, _ -> hasMoved.complete(true));
 
         try (var ofFirst = new HarborClient(List.of(first.url()), "t");
                 var _ = ofFirst.updates(new UpdateQuery(Format.JSON, true, List.of(), null), _ -> {})) {
-            first.on(PATH, exchange -> FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}"));
-
             assertThat(hasMoved).succeedsWithin(Duration.ofSeconds(4));
         }
     }
