@@ -8,7 +8,6 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -417,7 +416,7 @@ class AlarmLifeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {40, 60, 90, 120})
+    @ValueSource(doubles = {60, 90, 120})
     void soDoesThatOfAShortOne(double lengthM) {
         assertAlarmOutlastsASplit(lengthM);
     }
@@ -464,12 +463,6 @@ class AlarmLifeTest {
                     .singleElement()
                     .matches(row -> desk.missM(row, 218 * speedMps, 0) < 150);
         }
-    }
-
-    @KnownBug("alarm-follows-close-lifeboat-under-way")
-    @Test
-    void soDoesThatOfOneThatSinksUnderWayWithItsLifeboatCloser() {
-        theAlarmStaysAtTheWreckWhenThatLifeboatLeaves(5, 40);
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Correction.Action;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
@@ -59,6 +60,33 @@ class CorrectionsTest {
         desk.play(600, 640, traffic);
         assertThat(desk.liveRows()).hasSize(1);
         desk.assertAllApplied();
+    }
+
+    /** With 1,000 m, her echo lies across the border. */
+    @ParameterizedTest
+    @CsvSource({"0,false", "1000,false", "0,true", "1000,true"})
+    void aMergedShipThatSignalsDistressTakesHerNameBack(double northM, boolean wasIdentified) {
+        IntConsumer traffic = second -> {
+            desk.report("radar", 3 * second, northM + 250);
+            desk.fix("ais", NAMED, 3 * second, northM, 3, 90);
+            desk.signal(second >= 40 ? Emergency.DISTRESS : Emergency.NONE);
+        };
+        desk.play(0, 20, traffic);
+        if (wasIdentified) {
+            desk.correct(Action.IDENTIFY, idNear(60, northM), 0, OTHER);
+        }
+        desk.play(20, 25, traffic);
+        desk.correct(Action.MERGE, idNear(75, northM), idNear(75, northM + 250), null);
+        desk.play(25, 42, traffic);
+
+        long name = Identity.keyOf(wasIdentified ? OTHER : NAMED);
+        assertThat(desk.liveRows())
+                .filteredOn(row -> desk.picture.rows().identity(row) == name)
+                .isEqualTo(desk.alarms())
+                .singleElement()
+                .matches(row -> desk.missM(row, 123, northM) < 20);
+        desk.play(42, 60, traffic);
+        assertThat(desk.alerts()).hasSize(1);
     }
 
     @ParameterizedTest(name = "{0} m apart, survivor fed: {1}")

@@ -47,6 +47,11 @@ public interface Fleet {
         return false;
     }
 
+    /** The casualty whose alarm a track has been given, since it is not known which of the two she is. Zero if there is none. */
+    default long alarmSharedFrom(long track) {
+        return 0;
+    }
+
     /** Whether the tracks were taken over within this time, so that little is known yet of the other shards. */
     default boolean wasTakenOverWithin(long lastMs) {
         return false;

@@ -65,8 +65,9 @@ public final class Corrections {
 
     /** Call it at each review of one of our tracks. */
     public void review(Track track) {
+        liftIfInDistress(track);
         Removal removal = track.removal;
-        if (removal == null) {
+        if (removal == null || track.isGhost()) {
             return;
         }
         if (edges.isBesideOneThatIsDown(track) || Dormancy.holds(track)) {
@@ -83,6 +84,25 @@ public final class Corrections {
             seekHeir(track, removal);
         } else if (removal.survivorId != 0 && !track.isOverdue(clock.awakeMs())) {
             watchSurvivor(track, removal);
+        }
+    }
+
+    /** No correction hides a casualty. She takes back the name that a merge has lent, for which she goes to the survivor's shard. */
+    public void liftIfInDistress(Track track) {
+        Removal removal = track.removal;
+        if (removal == null || !track.isInDistress()) {
+            return;
+        }
+        Track survivor = removal.survivorId == 0 ? null : findSurvivor(track, removal);
+        if (survivor != null
+                && survivor.isGhost()
+                && hasLentItsName(track, survivor)
+                && edges.canReach(survivor.ghostOf)
+                && clock.awakeMs() >= track.custody.stayAwakeMs) {
+            sendAway(track, survivor.ghostOf);
+        } else {
+            takeBackName(track, survivor);
+            show(track, survivor);
         }
     }
 
@@ -357,12 +377,16 @@ public final class Corrections {
     }
 
     private void takeBackName(Track track, @Nullable Track survivor) {
-        Track.Label given = track.removal == null ? null : track.removal.label;
-        Track.Label lent = given == null && track.hasIdentity() ? track.ownLabel() : given;
-        if (survivor != null && !survivor.isGhost() && lent != null && lent.equals(survivor.label)) {
+        if (survivor != null && !survivor.isGhost() && hasLentItsName(track, survivor)) {
             tracks.labels.set(survivor, null);
             changes.touch(survivor);
         }
+    }
+
+    private static boolean hasLentItsName(Track track, Track survivor) {
+        Track.Label given = track.removal == null ? null : track.removal.label;
+        Track.Label lent = given == null && track.hasIdentity() ? track.ownLabel() : given;
+        return lent != null && lent.equals(survivor.label);
     }
 
     /** Shows a suppressed track again, and takes back the name that the merge lent to the survivor. */
@@ -370,6 +394,10 @@ public final class Corrections {
         if (!sharesAlarm(track, survivor)) {
             takeBackName(track, survivor);
         }
+        show(track, survivor);
+    }
+
+    private void show(Track track, @Nullable Track survivor) {
         if (survivor != null) {
             // The tracker must not merge at once what a supervisor has just called two.
             track.doubts.distinctUntilMs = survivor.doubts.distinctUntilMs = clock.nowMs() + Tracing.DISTINCT_MS;

@@ -37,8 +37,12 @@ public final class Casualties {
             return false;
         }
         long patienceMs = track.overdueMs() + (long) (GAPS_TO_LOSE * track.usualGapMs);
-        long excusedMs = track.doubts.wasAloneInOutage ? track.downtimeMs : 0;
-        return timeMs - track.timeMs - excusedMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS);
+        boolean isExcused = track.doubts.wasAloneInOutage;
+        long unseenMs = timeMs - track.timeMs - (isExcused ? track.downtimeMs : 0);
+        // Her rivals' tracks end after so long a gap, so that nothing more is known of who can have come.
+        return (isExcused && track.missesInARow <= GAPS_TO_LOSE + 1)
+                ? unseenMs > Tuning.QUIET_TO_END_MS
+                : (track.doubts.isSecondPlace || unseenMs > Math.clamp(patienceMs, SOONEST_LOST_MS, LATEST_LOST_MS));
     }
 
     /**
@@ -96,7 +100,9 @@ public final class Casualties {
 
     /** True if one of the two is in distress, and the other may be a boat that has come by. */
     public static boolean areApart(Track track, Track other) {
-        if ((isOverboard(track) && !track.hasIdentity() && isAShip(other))
+        if (track.doubts.isSecondPlace
+                || other.doubts.isSecondPlace
+                || (isOverboard(track) && !track.hasIdentity() && isAShip(other))
                 || (isOverboard(other) && !other.hasIdentity() && isAShip(track))) {
             return true;
         }

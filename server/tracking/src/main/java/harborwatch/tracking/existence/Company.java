@@ -61,7 +61,6 @@ public final class Company {
         casualty.companion().id = boat == null ? 0 : boat.id;
         casualty.companion().togetherMs = casualty.timeMs;
         casualty.companion().way = way;
-        casualty.companion().secondPlot = null;
         casualty.ends = casualty.ends.ofTwoBoats();
     }
 

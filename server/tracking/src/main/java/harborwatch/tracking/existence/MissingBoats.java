@@ -39,7 +39,6 @@ public final class MissingBoats {
 
     private static final long SILENT_SENSOR_MS = 5_000;
     private static final int MISSES_WHILE_WATCHED = 4;
-    private static final double ODDS_ON_COURSE = 100;
     /** Of the odds of the track that fits her best, the share that another needs to be shown too. */
     private static final double NEARLY_AS_LIKELY = 0.05;
 
@@ -226,7 +225,7 @@ public final class MissingBoats {
             boat.bestOdds = 0;
             MadeGood before = MadeGood.of(boat.track);
             for (Newcomer one : newcomers) {
-                if (hasHeldHerCourse(boat, before, one)) {
+                if (voyage.hasHeldCourse(boat.track, before, one.track, one.motion)) {
                     onCourse.add(new Fit(boat, one.track, voyage.steady));
                 }
                 if (one.track.isMasked() && mayHaveTurnedInto(boat, before, one)) {
@@ -248,14 +247,6 @@ public final class MissingBoats {
             }
         }
         inReach.stream().filter(fit -> fit.boat.bestOdds == 0).forEach(fit -> show(fit.newcomer, Standing.UNSURE));
-    }
-
-    /** Leaves the odds in {@link #voyage}. */
-    private boolean hasHeldHerCourse(Boat boat, MadeGood before, Newcomer newcomer) {
-        double runM = before.speedMps() * (newcomer.track.timeMs - boat.lastSeenMs) * 1e-3;
-        return voyage.weigh(boat.track, before, newcomer.track, newcomer.motion)
-                && voyage.steady > ODDS_ON_COURSE
-                && voyage.missM() < MARGIN_M + Tuning.OFF_COURSE_SHARE * runM;
     }
 
     private boolean wasFoundInTime(Boat boat, Track found) {

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  */
 public final class Tracing {
     /** A backlog can still bridge a shorter silence. None follows a downtime. */
-    private static final long UNSEEN_MS = 50_000;
+    static final long UNSEEN_MS = 50_000;
 
     static final long DOWNTIME_MS = 30_000;
     public static final long DISTINCT_MS = 20_000;
@@ -32,9 +32,6 @@ public final class Tracing {
     private static final double SWERVE_SHARE = 0.75;
 
     private static final double FAST_SHIP_MPS = 15;
-
-    /** In a longer downtime, a boat that was not known at all can have reached a casualty. */
-    private static final long STRANGERS_COME_MS = 180_000;
 
     private final Tracks tracks;
     private final AwakeClock clock;
@@ -83,23 +80,6 @@ public final class Tracing {
 
     static boolean isUnderWay(Track track) {
         return track.speedMps() > 2 * Tuning.AT_REST_MPS && !track.isFlying();
-    }
-
-    /** A downtime is no silence of a casualty that scans were seeing, unless a boat can have come to her place. Call it as {@link #inDoubt}. */
-    void excuseLoneCasualties() {
-        var casualties = new ArrayList<Track>();
-        tracks.forEach(track -> {
-            if (track.isInDistress() && !track.isGhost() && !track.isFlying() && track.isSeenAt(track.timeMs)) {
-                casualties.add(track);
-            }
-        });
-        if (!casualties.isEmpty()) {
-            var rivals = new Rivals(tracks, clock.nowMs());
-            for (Track track : casualties) {
-                track.doubts.wasAloneInOutage =
-                        !track.hasCompany && track.downtimeMs < STRANGERS_COME_MS && !rivals.reach(track);
-            }
-        }
     }
 
     private boolean goesByPlace(Track track) {

@@ -2,6 +2,7 @@ package harborwatch.tracking.existence;
 
 import static harborwatch.tracking.geometry.Numbers.square;
 
+import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Track;
@@ -39,6 +40,8 @@ final class Voyage {
     /** A ship at rest gets under way, and one under way speeds up. */
     private static final double GAINED_MPS = 2;
 
+    private static final double ODDS_ON_COURSE = 100;
+    private static final double ON_COURSE_M = 60;
     private static final double MOST_GAINED_M = 1_000;
     private static final double ERRORS = 3;
     /** Bounds the work. After a downtime that needs more, a ship's own doubt is as wide. */
@@ -96,6 +99,14 @@ final class Voyage {
                 (gaveWay + TURNING * atHerSpeed * there + CHANGING_SPEED * anywhere / (Math.PI * square(FAST_SHIP_MPS)))
                         / STRANGER;
         return true;
+    }
+
+    /** As {@link #weigh}, but true only if she lies and moves much as her course says. */
+    boolean hasHeldCourse(Track ship, MadeGood before, Track found, MadeGood after) {
+        double runM = before.speedMps() * (found.timeMs - ship.timeMs) * 1e-3;
+        return weigh(ship, before, found, after)
+                && steady > ODDS_ON_COURSE
+                && missM() < ON_COURSE_M + Tuning.OFF_COURSE_SHARE * runM;
     }
 
     /** How far the last pair's track is from where her course has led. */

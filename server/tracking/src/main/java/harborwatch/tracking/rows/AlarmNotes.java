@@ -6,12 +6,13 @@ import harborwatch.model.Observations;
 import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
-/** Of a track that is or just was in distress: whether it has company, and the time of its last signal. */
+/** Of a track that is or just was in distress: whether it has company or is a second place, and the time of its last signal. */
 final class AlarmNotes implements StatePiece {
     /** A track that calls alone have named may take a further call for this long. */
     private static final long KEPT_MS = Observations.MOST_SIGNAL_AGE_MS + 60_000;
 
     private static final int IN_COMPANY = 1;
+    private static final int SECOND_PLACE = 2;
 
     static boolean areKept(Track track) {
         return track.removal == null
@@ -21,7 +22,7 @@ final class AlarmNotes implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         if (areKept(track)) {
-            out.putByte(track.hasCompany ? IN_COMPANY : 0);
+            out.putByte((track.hasCompany ? IN_COMPANY : 0) | (track.doubts.isSecondPlace ? SECOND_PLACE : 0));
             out.putVarint(track.distressMs);
         }
     }
@@ -32,6 +33,7 @@ final class AlarmNotes implements StatePiece {
         int flags = isKept ? in.getByte() : 0;
         track.distressMs = isKept ? in.getVarint() : 0;
         track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
+        track.doubts.isSecondPlace = track.isInDistress() && (flags & SECOND_PLACE) != 0;
         if (track.isInDistress()) {
             track.companion().togetherMs = track.timeMs;
         }

@@ -67,6 +67,12 @@ public final class OwnFleet implements Fleet {
     }
 
     @Override
+    public long alarmSharedFrom(long id) {
+        Track track = tracks.withId(id);
+        return track == null || !track.isInDistress() ? 0 : track.companion().sharedFromId;
+    }
+
+    @Override
     public boolean wasTakenOverWithin(long lastMs) {
         return tracks.clock.downtimeSince(tracks.clock.awakeMs() - lastMs) > 0;
     }

@@ -19,5 +19,15 @@ public final class Companion {
     public float aloneOdds;
 
     /** Set once scans have given the casualty two plots. */
-    public @Nullable SecondPlot secondPlot;
+    public @Nullable SplitEcho splitEcho;
+
+    /** When its sensor first reported without it, since it was last seen. */
+    public long missedMs;
+
+    /** When one of its own reports last signalled distress. */
+    public long signalledMs;
+
+    // See SecondPlaces: how many tracks have been given its alarm, and the track whose alarm it has been given.
+    public int timesShared;
+    public long sharedFromId;
 }

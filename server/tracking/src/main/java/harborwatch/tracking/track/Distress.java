@@ -19,6 +19,7 @@ public final class Distress {
         }
         if (report.signals()) {
             raise(track, report.emergency(), report.sensorTimeMs);
+            track.companion().signalledMs = report.timeMs;
         }
         return report.signals();
     }
@@ -32,6 +33,7 @@ public final class Distress {
 
     public static void set(Track track, Emergency emergency) {
         track.condition = Condition.with(track.condition, emergency);
+        track.doubts.isSecondPlace &= emergency != Emergency.NONE;
         track.hasCompany &= emergency != Emergency.NONE;
     }
 }

@@ -44,8 +44,11 @@ public final class Doubts {
     /** Until when its reports keep it on the screen; see {@code Steadiness}. */
     public long vouchedUntilAwakeMs;
 
-    /** It was in distress in an outage, and no other ship could take its place; see {@code Casualties}. */
+    /** It is in distress, no sensor has been watching it, and no other ship could take its place; see {@code Lookout}. */
     public boolean wasAloneInOutage;
+
+    /** It only marks where a casualty may be, which another track may show too; see {@code SecondPlaces}. */
+    public boolean isSecondPlace;
 
     /** Its mean velocity over half a minute, as its row last said; see {@code MadeGood}. Both are zero if that is not known. */
     public float madeGoodEastMps;
