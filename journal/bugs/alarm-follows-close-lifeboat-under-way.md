@@ -1,12 +1,12 @@
-# If radar first sees a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm can end up away from her
+# If radar first saw a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm could end up away from her
 
-- State: open
+- State: fixed
 - Kind: distress
 - Found by: variants of a test
-- Test: `AlarmLifeTest.soDoesThatOfOneThatSinksUnderWayWithItsLifeboatCloser`
+- Test: `UnseenCasualtyTest.anAlarmStaysAtHerWreckThoughHerTrackMayHaveGoneOnWithACloseLifeboat`, `UnseenCasualtyTest.anAlarmStaysWithHerAsACloseLifeboatDrawsOff`
 
-This is left of [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md), which has the counts. The middle of the two plots lies 15 to 30 m from her course, which is itself known only to about 8 m.
-So the boat still passes for her other end, and has the alarm when she sinks. If she hoists it instead, [the alarm stays behind](alarm-stays-behind-when-companion-goes.md) in up to 7 runs of 100.
+This was left of [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md), which has the counts. The middle of the two plots lies 15 to 30 m from her course, which is itself known only to about 8 m.
+So the boat passed for her other end, and had the alarm when she sank. If she hoisted it instead, [the alarm stays behind](alarm-stays-behind-when-companion-goes.md) in up to 7 runs of 100.
 
 Asking for odds of 20 to 1, and not 150, was tried. At 60 m and 5 m/s, 22 alarms of 100 then sailed off, and not 38. But 7 of 1,800 split hulls left their alarms behind, and not 1, and so did up to 22 of 100 that hoisted the boat.
 
@@ -19,4 +19,4 @@ A stiffer course, and more scans to weigh, were tried too. Each trades one wrong
 | That, and 25 scans for 12 | 34, 2 | 94, 30 | 11 | 5 |
 | A hundredth, 25 scans, and 33 s of trail | 27, 1 | 92, 26 | 15 | 15 |
 
-Left to try: showing the alarm at both places while the evidence is this weak.
+The alarm is now [at both places](../two-places-for-a-casualty.md) while the evidence is this weak. [A little is left](alarm-misjudges-a-very-close-lifeboat.md).

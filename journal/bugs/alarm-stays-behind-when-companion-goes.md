@@ -13,4 +13,4 @@ It is now hers once two or more such plots favour her place over the boat's stat
 | Before | 0 | 3 | 61 | 99 | 66 |
 | Now | 5 | 7 | 0 | 0 | 0 |
 
-The first two columns are [an open bug](alarm-follows-close-lifeboat-under-way.md).
+The first two columns were [another bug](alarm-follows-close-lifeboat-under-way.md).

@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import harborwatch.testing.KnownBug;
 import harborwatch.model.Emergency;
 import harborwatch.model.TrackRows;
 import harborwatch.tracking.geometry.Offset;
@@ -24,9 +26,10 @@ final class BoatsInMasksTest {
     private static final int LAT_E7 = 391_000_000;
     private static final int LON_E7 = 232_000_000;
     private static final int EDGE_E7 = LON_E7 + 46_300;
-    private static final int SEEDS = 10;
     private static final double ROAD_M = 1_500;
 
+    private int seeds = 10;
+    private int mostCarsLeft = 9;
     private Desk desk = new Desk();
     private Random random = new Random();
 
@@ -169,13 +172,27 @@ final class BoatsInMasksTest {
             desk.play(30, 60, radar);
             desk.failOver(hasOutage ? 40_000 : 0);
             desk.play(hasOutage ? 100 : 60, 700, radar);
-            return shownRows().size() < 10;
+            return shownRows().size() <= mostCarsLeft;
         });
+    }
+
+    @KnownBug("mask-misjudges-a-track-in-a-crowd")
+    @Test
+    void itEmptiesAltogether() {
+        mostCarsLeft = 0;
+        aRoadThatIsMaskedWhileItsCarsAreShownShowsEverFewer(false);
+    }
+
+    @KnownBug("mask-misjudges-a-track-in-a-crowd")
+    @Test
+    void notOneBoatInTwoHundredIsLostAtATurbine() {
+        seeds = 200;
+        aBoatThatCallsAtATurbineIsShownAsSheLeaves(15);
     }
 
     private void assertForEachSeed(IntPredicate holds) {
         var failed = new ArrayList<Integer>();
-        for (int seed = 0; seed < SEEDS; seed++) {
+        for (int seed = 0; seed < seeds; seed++) {
             desk = new Desk(LAT_E7, LON_E7, 2, (_, lonE7) -> lonE7 < EDGE_E7 ? 0 : 1);
             random = new Random(seed * 7_919L);
             if (!holds.test(seed)) {

@@ -2,6 +2,8 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import harborwatch.testing.KnownBug;
 import harborwatch.model.Emergency;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -11,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A nameless casualty sails east, and signals once. From then on only radar sees her, and for a while it cannot tell her. */
 final class UnseenCasualtyTest {
+    private int seeds = 10;
     private Desk desk = new Desk();
     private Random random = new Random();
 
@@ -96,6 +99,13 @@ final class UnseenCasualtyTest {
         });
     }
 
+    @KnownBug("alarm-misjudges-a-very-close-lifeboat")
+    @Test
+    void thatHoldsInEachOfTwoHundredRunsWithTheLifeboatCloserStill() {
+        seeds = 200;
+        anAlarmStaysAtHerWreckThoughHerTrackMayHaveGoneOnWithACloseLifeboat(5, 30);
+    }
+
     @ParameterizedTest
     @CsvSource({"0,30", "1,30", "5,40"})
     void anAlarmStaysWithHerAsACloseLifeboatDrawsOff(double speedMps, double offM) {
@@ -144,7 +154,7 @@ final class UnseenCasualtyTest {
     }
 
     private void forEachSeed(IntConsumer story) {
-        for (int seed = 0; seed < 10; seed++) {
+        for (int seed = 0; seed < seeds; seed++) {
             begin(seed);
             story.accept(seed);
         }
