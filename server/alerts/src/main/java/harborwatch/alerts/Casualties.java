@@ -2,6 +2,7 @@ package harborwatch.alerts;
 
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
+import harborwatch.model.TrackRows;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
@@ -98,6 +99,9 @@ final class Casualties {
                 && !isAnswered
                 && cases.onTrack(track).isEmpty()) {
             raiser.raiseFor(track, craft.emergency(), craft.timeMs(), nowMs);
+            for (Case second : cases.onTrack(track)) {
+                explainSecondPlace(second, craft, fleet.alarmSharedFrom(track), nowMs);
+            }
         }
         List<Case> own = cases.onTrack(track);
         own.stream()
@@ -111,6 +115,36 @@ final class Casualties {
             fleet.mark(
                     track, shown == null ? Emergency.NONE : shown.alert.emergency, shown == null ? 0 : shown.heardMs);
         }
+    }
+
+    /** Each alert names the other's track. An officer's call is copied under a key of its own, so that one close ends one alert. */
+    private void explainSecondPlace(Case second, Craft craft, long firstTrack, long nowMs) {
+        if (firstTrack == 0) {
+            return;
+        }
+        String doubt = "Radar cannot tell whether the casualty is track %s or track %s, so each has an alert."
+                .formatted(TrackRows.idText(firstTrack), TrackRows.idText(craft.track()));
+        for (Case first : cases.onTrack(firstTrack)) {
+            if (first.stands()) {
+                for (Signal call : first.made.officers()) {
+                    second.made.add(new Signal(
+                            call.type(),
+                            call.emergency(),
+                            call.sensor(),
+                            null,
+                            call.saidMs(),
+                            call.latestMs(),
+                            craft.place(),
+                            call.text(),
+                            craft.track()));
+                }
+                second.alert.sensor = first.alert.sensor;
+                second.quote(first.alert.sensor, first.alert.text, first.wordsGravity, nowMs);
+                first.notes.remark(doubt, nowMs);
+                cases.touch(first);
+            }
+        }
+        second.notes.remark(doubt, nowMs);
     }
 
     /** Once a supervisor has taken an identity back, its caller is a casualty of its own again. */

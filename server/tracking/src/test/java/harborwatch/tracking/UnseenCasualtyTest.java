@@ -2,11 +2,11 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import harborwatch.testing.KnownBug;
 import harborwatch.model.Emergency;
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,6 +151,10 @@ final class UnseenCasualtyTest {
                 .anyMatch(row -> desk.missM(row, firstEastM, 0) < 40
                         && desk.picture.rows().isUnconfirmed(row))
                 .anyMatch(row -> desk.missM(row, secondEastM, 0) < 40);
+        assertThat(desk.alerts())
+                .hasSize(2)
+                .allMatch(alert -> alert.isActive()
+                        && alert.notes().stream().anyMatch(note -> note.text().contains("cannot tell")));
     }
 
     private void forEachSeed(IntConsumer story) {
