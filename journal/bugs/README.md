@@ -15,6 +15,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [abandoned-files-unreadable](abandoned-files-unreadable.md) | The manual's steps cannot read what a replica has kept in abandoned/ | fixed |
 | [adding-archive-deletes-history](adding-archive-deletes-history.md) | Adding an archive deleted at once what `history_hours` was keeping beyond its retention | fixed |
 | [alert-drops-its-first-note](alert-drops-its-first-note.md) | An alert's 101st note deletes its first | fixed |
+| [backlog-leaves-gap-in-trail](backlog-leaves-gap-in-trail.md) | A confirmed backlog never reaches the trail if the cell moves, or the worker dies, just after it | fixed |
 | [backup-drops-newer-name](backup-drops-newer-name.md) | After a cluster had lost records, the next backup deleted the last copy of each name that had changed | fixed |
 | [backup-floods-audit-log](backup-floods-audit-log.md) | A backup makes a deed for each minute of each shard, and so pushes out the audit log | fixed |
 | [backup-forgets-cancellation-after-rewind](backup-forgets-cancellation-after-rewind.md) | After a start from old disks, the next backup erased cancellations, acknowledgements, deletions and last known positions | fixed |
@@ -44,16 +45,19 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [drain-deletes-abandoned](drain-deletes-abandoned.md) | Moving a replica off a node deletes what the node had kept in abandoned/ | fixed |
 | [edit-just-after-rewind-restored-older](edit-just-after-rewind-restored-older.md) | What is edited between a start from old disks and the next backup is restored as it was before | fixed |
 | [ended-track-forgotten-at-restart](ended-track-forgotten-at-restart.md) | After a shard had lost records, a track that had ended on another shard came back if that one had restarted | fixed |
+| [environment-overrides-data](environment-overrides-data.md) | A command with `--data` acted on the cluster that `HARBOR_WATCH_URL` named | fixed |
 | [expired-report-saved-after-cell-move](expired-report-saved-after-cell-move.md) | An `expired` report can still be saved if the clocks step back, and its cell moves or over ten minutes pass, while an attempt is held up | fixed |
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | **open** |
 | [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
+| [forwarder-loses-fresh-reports](forwarder-loses-fresh-reports.md) | A forwarder that sends each ship's last AIS report lost fresh ones in every batch | fixed |
 | [founder-founds-again](founder-founds-again.md) | A founder with an empty disk founded the cluster again, and saved observations were lost unseen | fixed |
 | [hold-lacks-way-before-call](hold-lacks-way-before-call.md) | A hold of distress covered only two minutes of the casualty's way before its call | fixed |
 | [hold-misses-backlog-of-trackless-casualty](hold-misses-backlog-of-trackless-casualty.md) | A casualty with no track was held only at its last place, if its positions came in a backlog | fixed |
 | [hold-stops-following-casualty](hold-stops-following-casualty.md) | A hold of distress stopped following its casualty once it was edited, and lacked the casualty's earlier tracks | fixed |
+| [init-ignores-set-data](init-ignores-set-data.md) | `init --set data=…` was accepted and had no effect | fixed |
 | [kill-loses-unsaved-deeds](kill-loses-unsaved-deeds.md) | A deed that was done while the controller was away was lost if its node was killed | fixed |
 | [large-state-skips-leap-until-finalize](large-state-skips-leap-until-finalize.md) | Until `finalize`, a cluster with over 32 MiB of state can mix two histories after a start from old disks | fixed |
 | [larger-cluster-spoils-old-archive](larger-cluster-spoils-old-archive.md) | A cluster with more shards wrote into another's archive, and made it unreadable | fixed |
@@ -62,6 +66,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [late-position-stored-twice](late-position-stored-twice.md) | A late position that was sent again at once was stored again, under another `seq` | fixed |
 | [line-with-two-ids](line-with-two-ids.md) | A line that gave `seq` or `sensor` twice was known by the first to a busy gateway, and saved under the last | fixed |
 | [locked-bucket-takes-nothing](locked-bucket-takes-nothing.md) | A bucket with Object Lock refused every upload | fixed |
+| [lost-admin-token-rewrites-folder](lost-admin-token-rewrites-folder.md) | With `admin.token` gone, `cluster` and `init` overwrote a cluster's keys | fixed |
 | [manifest-bit-loses-observations](manifest-bit-loses-observations.md) | One flipped bit in a store's manifest loses saved observations, and nothing says so | fixed |
 | [memory-snapshot-loses-saved](memory-snapshot-loses-saved.md) | A virtual machine that is restored with its memory can lose saved reports, if the only other node that has them fails | **open** |
 | [mended-log-not-put-back](mended-log-not-put-back.md) | A log file that was mended in damaged/ is never put back | fixed |
@@ -99,15 +104,18 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [rollback-drops-names](rollback-drops-names.md) | An earlier build of 0.9.0 opened a later build's data folder, and showed none of its names | fixed |
 | [s3-default-port-breaks-signature](s3-default-port-breaks-signature.md) | With :80 or :443 in the endpoint, every request to S3 was signed wrongly | fixed |
 | [same-boot-second-before-finalize](same-boot-second-before-finalize.md) | Until an upgrade from 0.12.0 is finalized, two boots from one snapshot whose clocks read the same second can have their histories joined | fixed |
+| [same-note-twice-replaces-the-first](same-note-twice-replaces-the-first.md) | Writing the same note on a track a second time deleted the first | fixed |
 | [saved-name-is-dropped](saved-name-is-dropped.md) | A name was answered as saved, and never written, on a node whose copy was a moment old | fixed |
 | [saved-report-refused-after-clock-leap](saved-report-refused-after-clock-leap.md) | A report that was saved could be refused as late, if its worker changed while most clocks leapt ahead | fixed |
 | [saved-row-reported-late-by-wrong-clock](saved-row-reported-late-by-wrong-clock.md) | The Java sender reports a saved row as late if its machine's clock is off | fixed |
+| [second-founding-deletes-held-record](second-founding-deletes-held-record.md) | A second founding took over the first's archive, and deleted all that its holds kept | fixed |
 | [second-vouch-splices-two-histories](second-vouch-splices-two-histories.md) | Two vouches for different disks splice two histories, and lose saved observations unseen | fixed |
 | [seq-reused-in-another-cell](seq-reused-in-another-cell.md) | If a sensor gives one `seq` to two different reports, both can be kept | **open** |
 | [shard-added-mid-upgrade-splices-histories](shard-added-mid-upgrade-splices-histories.md) | A shard that is added during an upgrade can lose saved observations after going back to 0.12.0 and to old disks | fixed |
 | [shorter-retention-deletes-deeds-at-once](shorter-retention-deletes-deeds-at-once.md) | One node's shorter retention deleted the archived audit log within a minute | fixed |
 | [slow-boot-before-going-back](slow-boot-before-going-back.md) | A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back | fixed |
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
+| [slow-feed-misdates-outage](slow-feed-misdates-outage.md) | A feed with a slow clock that starts during an outage stores the outage's positions with that clock's times | **open** |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
 | [two-boots-can-share-an-era](two-boots-can-share-an-era.md) | Until an upgrade from 0.12.0 is finalized, two boots from the same old disks have their histories joined once in ten thousand | fixed |
@@ -168,7 +176,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [capitals-make-another-identity](capitals-make-another-identity.md) | A beacon that is written in capitals raises nothing, and an aircraft is live twice | fixed |
 | [casualties-miscounted-after-kills-in-upgrade](casualties-miscounted-after-kills-in-upgrade.md) | A kill soon after a long outage ended silent tracks, and casualties of 0.9.0 then got no alert | fixed |
 | [click-acknowledges-unread-mayday](click-acknowledges-unread-mayday.md) | A click meant for a routine text acknowledged the same ship's MAYDAY | fixed |
+| [close-ends-another-casualtys-alert](close-ends-another-casualtys-alert.md) | Closing a raft's alert ends the alerts of other ships | fixed |
 | [close-of-merged-alert-is-lost](close-of-merged-alert-is-lost.md) | Closing an alert that has just been merged gets 200, but nothing is kept | fixed |
+| [close-swallows-a-nearby-rafts-call](close-swallows-a-nearby-rafts-call.md) | A close swallows the late call of another raft nearby | fixed |
 | [close-swallows-delayed-fire-text](close-swallows-delayed-fire-text.md) | A delayed text or call is dropped if a later, different one of its ship has been closed | fixed |
 | [closed-call-raised-again](closed-call-raised-again.md) | A repeat of a closed call raises a new emergency once its ship has a track on another shard | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
@@ -202,6 +212,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [dsc-relay-of-unknown-ship](dsc-relay-of-unknown-ship.md) | A relayed DSC alert is dropped if the ship in distress has no known MMSI | fixed |
 | [duplicate-alert-outlives-close](duplicate-alert-outlives-close.md) | A call that was repeated beside a silent shard stayed an emergency after its alert had been closed | fixed |
 | [e4-distress-unsaved-in-flood](e4-distress-unsaved-in-flood.md) | In a plain JSON flood on three nodes that share one core, reports of distress go unconfirmed | fixed |
+| [early-cancellation-ends-a-namesakes-call](early-cancellation-ends-a-namesakes-call.md) | A cancellation with no position ends a late call, though two namesakes are live | fixed |
 | [early-cancellation-forgotten](early-cancellation-forgotten.md) | A cancelled call can still raise an alarm if its boat had no track and the call comes after its cancellation | fixed |
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [far-namesake-cancels-by-call](far-namesake-cancels-by-call.md) | A far namesake's cancellation ends a real alarm if it comes as a call or a late position | fixed |
@@ -212,11 +223,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [feed-merges-nameless-calls](feed-merges-nameless-calls.md) | In an outage, a feed drops one of two nameless casualties that are miles apart | fixed |
 | [feed-moves-cancellation-onto-casualty](feed-moves-cancellation-onto-casualty.md) | A feed moves a far namesake's cancellation onto a casualty, whose alarm ends | fixed |
 | [frozen-node-delays-call](frozen-node-delays-call.md) | A frozen node can delay a call without a position by 15 s | fixed |
+| [full-audit-room-refuses-mayday](full-audit-room-refuses-mayday.md) | An officer whose room in the audit log was full could not enter a MAYDAY | fixed |
 | [full-spool-drops-call-in-silence](full-spool-drops-call-in-silence.md) | On a full disk a feed's waiting call is not spooled, and a restart loses it in silence | fixed |
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
 | [identify-still-ends-other-call](identify-still-ends-other-call.md) | Under a wrong `identify`, a craft could cancel a nameless boat's alarm, or end another's by repeating its own cancellation | fixed |
+| [identify-taken-back-takes-the-mayday](identify-taken-back-takes-the-mayday.md) | Taking back an identity takes an officer's MAYDAY off the track that she chose | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [joined-call-of-unheard-namesake](joined-call-of-unheard-namesake.md) | If a casualty with no track and a namesake within 12 km both called, they shared one alert, which the namesake could cancel | fixed |
 | [large-body-refused-with-its-distress](large-body-refused-with-its-distress.md) | In a flood, a body of over 32 KiB gets 503 unread, and the distress in it is lost | fixed |
@@ -225,12 +238,14 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [late-cancellation-ends-later-fire-text](late-cancellation-ends-later-fire-text.md) | A late cancellation ends a later text of fire, if a routine text followed that | fixed |
 | [late-copy-ends-call-under-identify](late-copy-ends-call-under-identify.md) | Under a wrong `identify`, a late copy of an old call ended the new one, and an alarm stood though both had cancelled | fixed |
 | [late-distress-not-renewed](late-distress-not-renewed.md) | Of several nameless casualties in a backlog only one was raised, and BaseStation lines over 7.5 minutes old were misdated | fixed |
+| [late-distress-refused-without-controller](late-distress-refused-without-controller.md) | Without the controller, distress among late positions got 429, and its alert came up to 15 s late | fixed |
 | [late-feed-distress-waits-for-dead-shard](late-feed-distress-waits-for-dead-shard.md) | While one shard is down, `feed --late` passes on no distress | fixed |
 | [late-feed-falls-behind](late-feed-falls-behind.md) | `feed --late` falls ever further behind a steady stream, and distress waits in its queue | fixed |
 | [late-mayday-loses-position](late-mayday-loses-position.md) | A MAYDAY by satellite has no position, though its ship was heard a minute before | fixed |
 | [late-namesake-misses-unplaced-call](late-namesake-misses-unplaced-call.md) | A call with no position never reached a namesake that appeared under 10 s before the other cancelled | fixed |
 | [later-call-position-dropped](later-call-position-dropped.md) | A casualty's newer, sharper position is confirmed and thrown away | fixed |
 | [lesser-call-erases-man-overboard](lesser-call-erases-man-overboard.md) | A call of man overboard vanishes from its alert after a minute, if the ship goes on signalling distress | fixed |
+| [lone-acknowledged-call-scrolls-away](lone-acknowledged-call-scrolls-away.md) | An acknowledged call that heads the list, or a rule's emergency, has no button | fixed |
 | [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
 | [man-overboard-sails-off-with-ship](man-overboard-sails-off-with-ship.md) | A nameless man overboard 10 m from a ship sails away on her track | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
@@ -238,9 +253,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
 | [mayday-dropped-by-decoders](mayday-dropped-by-decoders.md) | Some texts that begin with MAYDAY are dropped, or read as a cancellation | fixed |
 | [mayday-fails-behind-a-balanced-address](mayday-fails-behind-a-balanced-address.md) | Behind one address, an officer cannot enter a MAYDAY while a node is frozen or has lost power | fixed |
+| [mayday-misses-its-track-while-shard-is-down](mayday-misses-its-track-while-shard-is-down.md) | A MAYDAY never reaches the chosen track if that track's shard is silent | fixed |
+| [mayday-on-one-track-sounds-for-namesake](mayday-on-one-track-sounds-for-namesake.md) | A MAYDAY that names one track also puts her namesake in distress | fixed |
 | [mayday-put-at-older-position](mayday-put-at-older-position.md) | A MAYDAY is put at the position that arrived last, and not at the newest | fixed |
+| [mayday-shows-the-pan-pans-words](mayday-shows-the-pan-pans-words.md) | A MAYDAY shows the words of the PAN-PAN before it | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
+| [merged-tracks-merge-two-maydays](merged-tracks-merge-two-maydays.md) | Two MAYDAYs that officers entered for two boats become one if the tracker merges their tracks | fixed |
 | [mistaken-identify-ends-other-call](mistaken-identify-ends-other-call.md) | While a wrong `identify` joined two callers, the cancellation of one ended the other's call | fixed |
 | [mistaken-identify-keeps-distress](mistaken-identify-keeps-distress.md) | After a mistaken `identify` is put right, the distress alert stays on the wrong boat | fixed |
 | [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
@@ -255,27 +274,35 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [namesake-cancels-through-feed](namesake-cancels-through-feed.md) | A second ship with the same MMSI ends a real alarm when a feed hears its cancellation | fixed |
 | [namesake-within-12-km-ends-reported-distress](namesake-within-12-km-ends-reported-distress.md) | A namesake within 12 km ended the alarm of a casualty that had a track of its own | fixed |
 | [network-delays-undated-cancellation](network-delays-undated-cancellation.md) | A cancellation with no `time` that the network holds up can end a later call | fixed |
+| [new-ca-makes-outputs-forget](new-ca-makes-outputs-forget.md) | After `remove`, the new `ca.pem` made `cot`, `nmea` and `asterix` forget what their receivers had been told | fixed |
 | [new-call-between-two-polls](new-call-between-two-polls.md) | A new call stays acknowledged if it follows a cancellation within a few seconds | fixed |
 | [new-call-missing-from-emergencies](new-call-missing-from-emergencies.md) | One sender's old calls keep every new call out of `/v1/emergencies` | fixed |
 | [new-call-silent-if-cancellation-is-late](new-call-silent-if-cancellation-is-late.md) | A new call stayed under the old acknowledgement if it overtook the last one's cancellation | fixed |
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [new-worker-holds-back-distress](new-worker-holds-back-distress.md) | Around a node's death, a new alert of distress waits 1.2 s for a twin that it cannot have | fixed |
+| [officers-mayday-lapses](officers-mayday-lapses.md) | An officer's MAYDAY leaves the map after 15 minutes | fixed |
 | [old-acknowledgement-silences-merged-alert](old-acknowledgement-silences-merged-alert.md) | An acknowledgement of a merged alert silences words of trouble that came after it | fixed |
 | [old-action-covers-new-call](old-action-covers-new-call.md) | An action on an older version ends or silences a new call that has sounded the alert again | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
 | [old-cancellation-ends-restored-call](old-cancellation-ends-restored-call.md) | After a restore, a cancellation ends a call that was made after it | fixed |
 | [old-cancellation-of-one-feed-ends-new-call](old-cancellation-of-one-feed-ends-new-call.md) | One feed's old cancellation ends a newer call that another feed heard | fixed |
 | [old-shelve-undoes-unshelving](old-shelve-undoes-unshelving.md) | A shelve that waited in a paused node undoes the end of that shelving | fixed |
-| [old-wild-fix-invents-casualty](old-wild-fix-invents-casualty.md) | Just after one wild fix, a call with no position raises a second alert there, and needs a position to be cancelled | unavoidable |
+| [old-wild-fix-invents-casualty](old-wild-fix-invents-casualty.md) | Just after one wild fix, a call with no position raises a second alert there, and needs a position to be cancelled | **open** |
+| [one-casualty-sounds-twice](one-casualty-sounds-twice.md) | One casualty can sound twice: a beacon beside a camera's report, or a call that races her first fix | **open** |
 | [order-across-a-small-clock-step](order-across-a-small-clock-step.md) | If a clock is put back between a call and its cancellation, so that this is dated first, the alarm may stay | unavoidable |
 | [overboard-alarm-leaves-tracked-swimmer](overboard-alarm-leaves-tracked-swimmer.md) | A swimmer who is tracked and then flagged drifts away from his alarm | fixed |
 | [overtaken-call-of-one-sensor-sounds-again](overtaken-call-of-one-sensor-sounds-again.md) | A call that its own sensor's cancellation overtakes raises a second alert | fixed |
 | [pair-raises-closed-call-again](pair-raises-closed-call-again.md) | The second feed of a redundant pair raises a closed MAYDAY again | fixed |
+| [pan-pan-lost-among-alarms](pan-pan-lost-among-alarms.md) | A PAN-PAN is row 201, with no sound or button of its own | fixed |
+| [pan-pan-moves-a-mayday](pan-pan-moves-a-mayday.md) | Two calls that officers enter half a mile apart become one, and the first position is lost | fixed |
+| [pause-steps-the-clusters-time-back](pause-steps-the-clusters-time-back.md) | When paused nodes woke, the cluster's time could jump back by the length of the pause | fixed |
 | [paused-node-cancels-newer-call](paused-node-cancels-newer-call.md) | A node that wakes from a pause dates a waiting cancellation as new, and ends a later alarm | fixed |
+| [person-overboard-sails-with-the-ferry](person-overboard-sails-with-the-ferry.md) | A person overboard sails on with the ferry whose MMSI the officer gave | fixed |
 | [placed-call-marks-far-namesake](placed-call-marks-far-namesake.md) | A call with a position puts a far namesake in distress | fixed |
 | [placed-call-not-listed](placed-call-not-listed.md) | A call is answered `placed`, but no list has its alert for 2 s | fixed |
 | [placed-cancellation-fits-silent-namesake](placed-cancellation-fits-silent-namesake.md) | Beside a silent shard, a cancellation whose position fitted two ships ended a real alarm | fixed |
 | [placed-cancellation-misses-its-call](placed-cancellation-misses-its-call.md) | An alarm can stay if its cancellation has a position and finds no track | fixed |
+| [playback-has-no-rings](playback-has-no-rings.md) | Playback and an incident's player show nothing for a call with no track | fixed |
 | [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-casualty-doubled-after-outage](radar-casualty-doubled-after-outage.md) | After a short outage, the alarm of a lone casualty that only radar sees stayed on her old track, while she went on as a calm one | fixed |
@@ -287,12 +314,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [rejected-distress-still-starves](rejected-distress-still-starves.md) | Distress that has twice shared a rejected post never reaches a webhook while other alerts keep being rejected | fixed |
 | [relay-raises-second-alarm-after-takeover](relay-raises-second-alarm-after-takeover.md) | After a takeover or a change of shard, a late relay can raise a second alarm astern of a casualty that has turned | fixed |
 | [relay-raises-second-alarm](relay-raises-second-alarm.md) | A relay that repeats a casualty's old fixes raises a second alarm in its wake | fixed |
-| [repeat-with-old-place-outlasts-cancellation](repeat-with-old-place-outlasts-cancellation.md) | If a ship's call with a sharp but wrong position comes both as a call and as a report, her cancellation ends only one of its two alerts | unavoidable |
+| [repeat-with-old-place-outlasts-cancellation](repeat-with-old-place-outlasts-cancellation.md) | If a ship's call with a sharp but wrong position comes both as a call and as a report, her cancellation ends only one of its two alerts | **open** |
 | [repeated-note-dropped](repeated-note-dropped.md) | An officer's note gets 200 and is dropped if that officer has used its words before | fixed |
 | [report-does-not-cancel-listed-call](report-does-not-cancel-listed-call.md) | A `distress_cancelled` report does not end a call that is listed without a position | fixed |
 | [rescue-boat-takes-alarm](rescue-boat-takes-alarm.md) | A boat that stood by a casualty at rest, and went to the wreck as she sank, took the alarm away | fixed |
 | [resend-keeps-alert-fresh](resend-keeps-alert-fresh.md) | Resends of one call keep its alert from going stale | fixed |
 | [resent-fast-cancellation-ends-new-call](resent-fast-cancellation-ends-new-call.md) | A fast sensor's resent cancellation ends a later call from another place | fixed |
+| [resent-mayday-raises-two-alerts](resent-mayday-raises-two-alerts.md) | A call by position that is resent while the nodes restart raises two alerts | fixed |
 | [restarted-cot-misses-cancellation](restarted-cot-misses-cancellation.md) | If distress ends while `cot` is down, the 911 alert is never cancelled | fixed |
 | [restore-makes-distress-stale-and-double](restore-makes-distress-stale-and-double.md) | A recovery of over 15 minutes makes distress stale, and gives the casualty a second alert | fixed |
 | [restore-merges-two-casualties](restore-merges-two-casualties.md) | After a restore, one casualty's alert is merged into a far namesake's | fixed |
@@ -304,14 +332,16 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [saved-distress-waits-for-dead-neighbour](saved-distress-waits-for-dead-neighbour.md) | A saved report of distress at a shard's edge raised no alert while the neighbour was down | fixed |
 | [second-casualty-taken-for-relay](second-casualty-taken-for-relay.md) | A second casualty with the same identity, heard by another receiver, gets no track and no alarm | fixed |
 | [second-close-not-told-to-other-shards](second-close-not-told-to-other-shards.md) | If two closed calls of one craft have the same time, a repeat of the second can raise it again | fixed |
+| [sensor-cancels-an-officers-mayday](sensor-cancels-an-officers-mayday.md) | A sensor's nameless cancellation ends an officer's MAYDAY nearby | fixed |
 | [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
 | [short-text-after-sos-raises-distress](short-text-after-sos-raises-distress.md) | A safety text about equipment raised distress, as in "SOS LIGHT FOR SALE" | fixed |
+| [silence-covers-new-words](silence-covers-new-words.md) | Silence covers an alert that sounds again, and a merged alert's log says that it was closed | fixed |
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
 | [silent-distress-leaves-playback-api](silent-distress-leaves-playback-api.md) | Playback lacked a ship in distress that had been silent for over 10 minutes | fixed |
 | [silent-shard-lets-namesake-cancel](silent-shard-lets-namesake-cancel.md) | While a shard was silent, or just after a node's pause, a namesake's cancellation ended a real alarm | fixed |
 | [six-console-windows-raise-no-alarm](six-console-windows-raise-no-alarm.md) | With the console open in six windows, none raises the distress bar, and all say LIVE | fixed |
 | [slow-boot-hides-distress-from-webhook](slow-boot-hides-distress-from-webhook.md) | Distress that is raised under a slow clock never reaches a webhook that was down until the next restart | fixed |
-| [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | unavoidable |
+| [slow-call-after-lone-cancellation-is-inactive](slow-call-after-lone-cancellation-is-inactive.md) | A slow clock's new call leaves only an inactive alert, if it follows a cancellation whose own call never came | **open** |
 | [slow-clock-call-raises-nothing](slow-clock-call-raises-nothing.md) | A new call from a slow clock raises nothing if its stated age comes from that clock | fixed |
 | [slow-feed-call-answered-over](slow-feed-call-answered-over.md) | A new call from a feed with a slow clock is taken for one that was cancelled, and never shown | fixed |
 | [slow-feed-cannot-cancel](slow-feed-cannot-cancel.md) | An alarm can stay after a feed with a slow clock has passed on its cancellation | fixed |
@@ -342,7 +372,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [unplaced-cancellation-ends-namesakes](unplaced-cancellation-ends-namesakes.md) | A cancellation without a position ends the alarm of every ship with its identity | fixed |
 | [upgrade-leaves-casualties-without-alerts](upgrade-leaves-casualties-without-alerts.md) | The upgrade from 0.9.0 drops a shard's casualties beyond 1,000, and no alert counts them | fixed |
 | [webhook-distress-waits-behind-storm](webhook-distress-waits-behind-storm.md) | A webhook got new distress only after a whole backlog of cautions | fixed |
+| [webhook-not-handed-on-without-controller](webhook-not-handed-on-without-controller.md) | Without the controller, no node took over a webhook that its sender could not reach | fixed |
 | [webhook-only-from-first-node](webhook-only-from-first-node.md) | If only the first node cannot reach a webhook, nothing reaches it | fixed |
+| [webhooks-late-without-controller](webhooks-late-without-controller.md) | Without the controller, distress reached a webhook up to 7 s late | fixed |
 | [woken-node-cancels-new-call](woken-node-cancels-new-call.md) | A node that wakes from a pause applies an old cancellation as new, and ends a real alarm | fixed |
 | [wrong-identify-loses-call-for-good](wrong-identify-loses-call-for-good.md) | A wrong `identify` lost a call by one cancellation, one close or a late arrival, even after it was taken back | fixed |
 | [zone-emergencies-hide-distress](zone-emergencies-hide-distress.md) | A zone's emergencies hide a real distress call | fixed |
@@ -353,6 +385,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | --- | --- | --- |
 | [blocked-person-stays](blocked-person-stays.md) | A person whom the provider blocks with `interaction_required` stays signed in | fixed |
 | [colliding-sensor-names](colliding-sensor-names.md) | Sensor names with one hash code stalled the cluster for other senders, also after they had stopped | fixed |
+| [commands-need-the-archives-keys](commands-need-the-archives-keys.md) | Once the cluster's folder named an archive in S3, no command with `--data` worked without the bucket's keys | fixed |
 | [controller-rewound-within-its-era](controller-rewound-within-its-era.md) | After the controller's disks go back in time, a returning node honours a revoked token, or makes the cluster lose new tokens and names | fixed |
 | [cot-readers-exhaust-heap](cot-readers-exhaust-heap.md) | Slow readers of /v1/cot or of OGC pages ended a node with OutOfMemoryError | fixed |
 | [cut-off-node-refuses-good-token](cut-off-node-refuses-good-token.md) | A cut-off node answered 401 to a valid new token, so feeds and backups exited | fixed |
@@ -367,6 +400,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [deleted-webhook-goes-on](deleted-webhook-goes-on.md) | A deleted webhook was still sent its whole backlog | fixed |
 | [entra-refuses-prompt](entra-refuses-prompt.md) | Nobody can sign in through a provider that takes only one `prompt` | fixed |
 | [expired-certificate-goes-unnoticed](expired-certificate-goes-unnoticed.md) | A node serves an expired certificate, and calls itself ready | fixed |
+| [expired-intermediate-goes-unnoticed](expired-intermediate-goes-unnoticed.md) | A node swapped a working certificate for a chain whose intermediate had expired | fixed |
 | [export-missing-from-audit](export-missing-from-audit.md) | An export is missing from the audit log, or shown as refused, after a like request | fixed |
 | [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
@@ -387,6 +421,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [other-nodes-tab-stays-signed-in](other-nodes-tab-stays-signed-in.md) | Signing out leaves a tab signed in if it has another node's page | fixed |
 | [other-tabs-stay-signed-in](other-tabs-stay-signed-in.md) | Signing out leaves the person's other tabs signed in, and no page says whose name it acts under | fixed |
 | [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | fixed |
+| [past-alerts-leave-no-audit-entry](past-alerts-leave-no-audit-entry.md) | Reading the alerts of a past period left no entry in the audit log | fixed |
 | [path-in-url-is-dropped](path-in-url-is-dropped.md) | The path of a cluster's address was dropped, so the token went to another application | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
@@ -404,6 +439,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [sign-in-flood-delays-its-own-address](sign-in-flood-delays-its-own-address.md) | A client with no token and over a thousand connections can keep those who share its address from signing in | **open** |
 | [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | fixed |
 | [sign-out-ends-other-sessions](sign-out-ends-other-sessions.md) | With Keycloak, signing out also ends the person's other sessions | fixed |
+| [sign-out-unconfirmed-in-a-split](sign-out-unconfirmed-in-a-split.md) | In a split, a sign-out on the controller's smaller side was answered with 200 while the larger side served the session | fixed |
 | [slow-provider-ends-sessions](slow-provider-ends-sessions.md) | A provider that is slow for a moment signs everyone out, if its refresh tokens rotate | fixed |
 | [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
 | [stale-node-brings-removed-one-back](stale-node-brings-removed-one-back.md) | A cut-off node that serves in a minority can put a removed node back on a sender's list | fixed |
@@ -417,6 +453,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [tiny-chunks-exhaust-heap](tiny-chunks-exhaust-heap.md) | An upload in tiny chunks took a hundred times the memory that was counted for it | fixed |
 | [token-expiry-by-one-clock](token-expiry-by-one-clock.md) | One wrong clock of three kept expired tokens alive, and spoilt new ones | fixed |
 | [token-restore-revives-forgotten-revocation](token-restore-revives-forgotten-revocation.md) | `token restore` brought back a token that the same cluster had revoked under 0.6.0 | fixed |
+| [token-restore-revives-unnamed-tokens](token-restore-revives-unnamed-tokens.md) | `token restore` let in every token that had been revoked since the backup, unless the operator remembered it | fixed |
 | [unknown-key-issues-unlimited-token](unknown-key-issues-unlimited-token.md) | A request for a token with a key that it did not know, such as `bbox`, got an unlimited token | fixed |
 | [unmarked-sign-out-undone-by-vouch](unmarked-sign-out-undone-by-vouch.md) | A vouch for old disks can revive an ended session that has no mark, until its next review | fixed |
 | [vouch-revives-tokens](vouch-revives-tokens.md) | A vouch for old disks can revive revoked tokens and ended sessions | fixed |
@@ -441,6 +478,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [c7-slow-after-power-cut](c7-slow-after-power-cut.md) | After a power cut of all nodes, service takes about 8 s to return, and longer on few cores | **open** |
 | [catch-up-sends-entries-twice](catch-up-sends-entries-twice.md) | Over a slow link, a replica's catching up can take twice as long as it should | fixed |
 | [checkpoints-fail-after-quota-clears](checkpoints-fail-after-quota-clears.md) | After a passing quota error, the controller's checkpoints kept failing | fixed |
+| [cold-port-takes-senders-back](cold-port-takes-senders-back.md) | A restarted node opened its port cold, and the senders that came back timed out | fixed |
 | [controller-frozen-after-vouch](controller-frozen-after-vouch.md) | After a vouch for old disks, no token could be issued or revoked once the third node returned | fixed |
 | [controller-stalls-on-slow-links](controller-stalls-on-slow-links.md) | On slow links, one restart left the controller stalled | fixed |
 | [corrections-refused-beside-dead-shard](corrections-refused-beside-dead-shard.md) | One shard without a majority stopped the corrections of all other shards | fixed |
@@ -451,11 +489,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [drain-hangs-on-unfit-follower](drain-hangs-on-unfit-follower.md) | A drain never ends if the leader's first follower has a nearly full disk | fixed |
 | [empty-node-never-rebuilds-on-slow-links](empty-node-never-rebuilds-on-slow-links.md) | On slow links, a node with a new disk never rebuilt | fixed |
 | [ending-noted-alerts-stops-shard](ending-noted-alerts-stops-shard.md) | Deleting a zone whose alerts have notes hangs the shard, and a restart then crashes every node in a loop | fixed |
+| [false-beacons-exhaust-every-heap](false-beacons-exhaust-every-heap.md) | Invented beacons pass the limit of tracks without bound, until every node runs out of memory | fixed |
 | [first-worker-back-stalls-under-light-load](first-worker-back-stalls-under-light-load.md) | A node that returns to a lightly loaded cluster stops saves for over a second as it takes its first worker back | fixed |
 | [founding-stalls-if-node-1-is-wiped](founding-stalls-if-node-1-is-wiped.md) | A new cluster never started if node 1 lost its data folder in the first second | fixed |
 | [full-disk-alert-says-vouch](full-disk-alert-says-vouch.md) | A nearly full disk raises an alert that calls the disk stale and offers a vouch | fixed |
 | [full-disk-leaves-abandoned-files](full-disk-leaves-abandoned-files.md) | Each time that the disk of a lone node fills completely, it leaves another `abandoned/` folder | fixed |
 | [full-newcomer-blocks-repair](full-newcomer-blocks-repair.md) | One node with a full disk stops the rebuilding of a dead node's copies | fixed |
+| [full-queue-stops-a-links-budget](full-queue-stops-a-links-budget.md) | A full queue could drop the answer to a mark, which stopped forwarded reports and replies to that peer | fixed |
 | [full-quota-stops-node](full-quota-stops-node.md) | A user's disk quota that runs out stops the node, where a full disk only makes it refuse observations | fixed |
 | [full-worker-slow-to-take-over](full-worker-slow-to-take-over.md) | On a busy machine, a worker near its limit of tracks could take over 3 s to replace | fixed |
 | [g4-slow-takeover-after-false-alarms](g4-slow-takeover-after-false-alarms.md) | For a minute after false alarms, a frozen worker is replaced after up to 4 s and not half a second | fixed |
@@ -492,6 +532,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | fixed |
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
+| [slow-snapshot-never-fills-an-area](slow-snapshot-never-fills-an-area.md) | A snapshot that took over 1.5 s to arrive was thrown away, so a new view could lack a shard for good | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
 | [starved-node-is-slow-to-give-up-workers](starved-node-is-slow-to-give-up-workers.md) | A node that other programs starve of CPU can keep its workers for over 5 s | **open** |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
@@ -501,6 +542,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
 | [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
+| [wide-view-freezes-open-views](wide-view-freezes-open-views.md) | One view of the whole coast froze its node's other screens, on links with twice the room that the load needed | fixed |
+| [zoomed-out-screens-freeze-views](zoomed-out-screens-freeze-views.md) | Screens that zoomed out got their picture late or never, and froze their node's other screens | fixed |
 
 ## The picture
 
@@ -569,9 +612,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [fixes-spoofed-before-any-scan](fixes-spoofed-before-any-scan.md) | A ship is shown twice if its fixes were already far off when a radar first saw it | **open** |
 | [flight-under-many-radars-unconfirmed](flight-under-many-radars-unconfirmed.md) | A nameless aircraft that many fast radars saw in turn stayed unconfirmed | fixed |
 | [frozen-gps-doubles-ship-under-radar](frozen-gps-doubles-ship-under-radar.md) | A ship whose position had frozen was live there and at its echo | fixed |
-| [frozen-tracks-count-as-doubles](frozen-tracks-count-as-doubles.md) | While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which then counts as live twice | **open** |
 | [g8-vanished-ship-lingers](g8-vanished-ship-lingers.md) | One ship in fifty that vanishes from a crowded anchorage stays on the screen, unconfirmed, for over 10 s | **open** |
 | [ghosts-fill-the-worker](ghosts-fill-the-worker.md) | Neighbours' ghosts fill a worker, so new ships get no track when it owns a third of its 500,000 | fixed |
+| [given-identity-is-not-flagged](given-identity-is-not-flagged.md) | A boat that a supervisor identifies as a ship far away bears her identity, and neither is flagged | **open** |
 | [gps-recovers-leaves-double](gps-recovers-leaves-double.md) | When a frozen position thawed, the old track stayed live beside the new one | fixed |
 | [harbor-refills-slowly-after-restart](harbor-refills-slowly-after-restart.md) | After all nodes restarted under overload, a dense harbor was slow to fill again, and a ship could be live twice | fixed |
 | [harmless-vouch-changes-ids](harmless-vouch-changes-ids.md) | A vouch gives every moving track a new id, though the disks were current | fixed |
@@ -598,13 +641,15 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [named-boat-live-twice](named-boat-live-twice.md) | A small named boat could have two live tracks side by side for over 10 s | fixed |
 | [named-ship-takes-clutter-after-outage](named-ship-takes-clutter-after-outage.md) | Just after an outage, a named ship's track can dart 150 m to a false plot for about two seconds | **open** |
 | [nameless-aircraft](nameless-aircraft.md) | Nameless aircraft under slow radars were found late, lost over ships, and led off by false plots | fixed |
+| [nameless-backlog-lost-in-takeover](nameless-backlog-lost-in-takeover.md) | A few late plots that fit no track are left out of every trail if their worker dies within 1.5 s | **open** |
 | [nameless-jet-never-shown](nameless-jet-never-shown.md) | A nameless jet that flies faster than about 400 m/s is never shown | fixed |
 | [narrow-links-double-ships](narrow-links-double-ships.md) | On links with three quarters of the bandwidth that they need, about a dozen objects of 60,000 are live twice for up to 16 s | **open** |
 | [neighbours-backlog-bends-trail](neighbours-backlog-bends-trail.md) | After a takeover or a short outage, a neighbour's late plots could bend a named ship's straight trail | fixed |
-| [newcomer-at-anchor-is-live-twice](newcomer-at-anchor-is-live-twice.md) | A ship that appears in a crowded anchorage can be two live, named tracks for up to 29 s | **open** |
+| [newcomer-at-anchor-is-live-twice](newcomer-at-anchor-is-live-twice.md) | A ship that anchors where a named one lay is two live, named tracks, after a takeover for over a minute | fixed |
 | [old-spelling-doubles-during-upgrade](old-spelling-doubles-during-upgrade.md) | A craft whose identity is sent in capitals is shown twice while a cluster is being upgraded from 0.13.0 | **open** |
 | [outage-undoes-end](outage-undoes-end.md) | An outage of over 30 s undoes the end or the merge of a nameless track that has a neighbour | fixed |
 | [own-echo-proven-a-second-craft](own-echo-proven-a-second-craft.md) | A drone and its own echo stay live for good once their offset has shrunk | fixed |
+| [own-echo-remembered-as-a-neighbour](own-echo-remembered-as-a-neighbour.md) | A ship's own echo is remembered as a neighbour, and stays live beside her name | fixed |
 | [pair-doubles-marine-radar](pair-doubles-marine-radar.md) | A redundant pair shows a marine radar's targets twice, unless the radar's clock is right | fixed |
 | [passing-boat-hidden-as-part-of-anchored-ship](passing-boat-hidden-as-part-of-anchored-ship.md) | A boat that passes an anchored ship is taken off the screen for up to three minutes | fixed |
 | [passing-boats-drop-from-live-after-takeover](passing-boats-drop-from-live-after-takeover.md) | About 20 s after a takeover, boats that pass ships at anchor are unconfirmed for 3 to 10 s | fixed |
@@ -615,8 +660,10 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [radar-sees-only-the-boats-beside-named-ships](radar-sees-only-the-boats-beside-named-ships.md) | A radar that sees no named ship, but a dark boat at the same offset from each, can be taken for biased | **open** |
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
 | [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | fixed |
+| [rafted-ship-leaves-the-screen](rafted-ship-leaves-the-screen.md) | One of two named ships that lie side by side in an anchorage leaves the screen until her next fix | fixed |
 | [real-coast-doubles](real-coast-doubles.md) | On the simulated coast with awkward sensors, about two objects of 60,000 are live twice for over 10 s in two minutes | **open** |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
+| [rough-fix-rafts-a-ship](rough-fix-rafts-a-ship.md) | One rough fix rafts a ship to her neighbour, while her own berth keeps a track too | fixed |
 | [rough-height-doubles-aircraft](rough-height-doubles-aircraft.md) | A radar's rough heights made an aircraft live twice, for minutes | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
@@ -654,6 +701,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restarted in a storm, a track that lived on stray plots could double its ship | fixed |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
+| [wrong-kind-or-height-doubles-a-craft](wrong-kind-or-height-doubles-a-craft.md) | A few plots of another craft give a track a wrong kind or height, and it is then live twice | fixed |
 
 ## Overload
 
@@ -683,6 +731,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [late-on-separate-machines](late-on-separate-machines.md) | In a simulation of overloaded machines that differ sixfold in speed, accepted reports take over 3 s | **open** |
 | [loaded-handover-is-late](loaded-handover-is-late.md) | A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long | **open** |
+| [mute-needs-the-controller](mute-needs-the-controller.md) | Without the controller, an admin cannot mute a sensor that floods the cluster | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | fixed |
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
@@ -819,6 +868,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [http10-snapshot-never-ends](http10-snapshot-never-ends.md) | A snapshot had no end for an HTTP/1.0 client that asked for keep-alive | fixed |
 | [hung-archive-alert-is-late](hung-archive-alert-is-late.md) | An archive that hung raised its alert only after minutes | fixed |
 | [hung-archive-blocks-recent-playback](hung-archive-blocks-recent-playback.md) | While the archive hung, the reads that waited for it left no room for playback of the last minute | fixed |
+| [incident-fails-without-controller](incident-fails-without-controller.md) | Without the controller, an incident could not be exported, and the request hung for 34 s | fixed |
 | [incident-forgets-first-acknowledgement](incident-forgets-first-acknowledgement.md) | An incident lost an officer's acknowledgement once the alert had sounded again | fixed |
 | [incident-lacks-corrections-and-notes](incident-lacks-corrections-and-notes.md) | An incident lacks corrections, notes on tracks, zones' names, and shelvings made outside the console | fixed |
 | [incident-lacks-late-positions](incident-lacks-late-positions.md) | An incident lacked the satellite positions that arrived after its period | fixed |
@@ -830,6 +880,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [incident-refused-by-far-alerts](incident-refused-by-far-alerts.md) | No incident could be exported for a time at which 50,000 alerts were open anywhere | fixed |
 | [kill-breaks-audit-for-the-day](kill-breaks-audit-for-the-day.md) | A node that was killed while it archived deeds left that day's audit log unreadable | fixed |
 | [large-listing-ends-early](large-listing-ends-early.md) | A long listing of zones, or an incident's bundle, broke off when its node paused | fixed |
+| [last-known-doubled-after-upgrade](last-known-doubled-after-upgrade.md) | After an upgrade, a ship had two last known positions, and one was stale | fixed |
 | [last-known-is-stale](last-known-is-stale.md) | A node that had just been cut off left a confirmed position out of `/v1/last-known` | fixed |
 | [list-cursor-too-long-in-storm](list-cursor-too-long-in-storm.md) | In a storm, `/v1/alerts` gives a cursor that the stream refuses with 414 | fixed |
 | [lists-are-cut-in-silence](lists-are-cut-in-silence.md) | Some lists are cut at a limit, and do not say so | fixed |
@@ -840,16 +891,21 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [names-stale-on-cut-off-node](names-stale-on-cut-off-node.md) | A node that has just missed a change can show a name older than a confirmed one | fixed |
 | [names-stale-on-slow-node](names-stale-on-slow-node.md) | A node that takes over 2.5 s to fetch a change, or has `serve_in_minority`, can show a name older than a confirmed one | **open** |
 | [new-stream-repeats-dead-workers-last-record](new-stream-repeats-dead-workers-last-record.md) | A new stream that begins without a dead shard can later repeat the last versions that a client had already seen elsewhere | fixed |
+| [new-stream-repeats-followers-commits](new-stream-repeats-followers-commits.md) | A new stream beside a dead shard showed tracks going back in version | fixed |
 | [new-stream-skips-records-in-flight](new-stream-skips-records-in-flight.md) | A stream that began without a shard never got the reports that were in flight there, though they were saved later | fixed |
 | [new-view-frame-time-zero](new-view-frame-time-zero.md) | A JSON view that was opened while a shard was down gave 0 as every frame's time | fixed |
 | [no-alert-unless-first-node-fails](no-alert-unless-first-node-fails.md) | Failures of the archive raised no alert unless they were on the lowest node | fixed |
 | [note-repeated-after-merge](note-repeated-after-merge.md) | A note that was resent over a minute later was kept twice if its alert had been merged | fixed |
 | [note-shown-on-far-namesake](note-shown-on-far-namesake.md) | A note on a ship is also shown on a live namesake that another shard has | fixed |
+| [note-stays-with-wrong-identity](note-stays-with-wrong-identity.md) | A note on a boat that was wrongly identified showed on the real ship once the identity was taken back | fixed |
 | [ogc-links-lead-past-proxy](ogc-links-lead-past-proxy.md) | Behind a proxy, the OGC links name the node's own address | fixed |
 | [old-disks-hide-lost-alerts-and-deeds](old-disks-hide-lost-alerts-and-deeds.md) | After a vouch for old disks, reads claimed to be whole for the lost stretch | fixed |
+| [old-node-says-sensors-left-out](old-node-says-sensors-left-out.md) | During an upgrade, a node of 0.14.0 said that its list of sensors was cut short | fixed |
 | [old-note-repeated-after-upgrade](old-note-repeated-after-upgrade.md) | A note that was written under 0.12.0 was added again if its request was repeated after the upgrade | fixed |
 | [old-restore-hides-history](old-restore-hides-history.md) | An earlier release's `restore` reported success, and the cluster claimed none of the backup | fixed |
 | [old-trails-miss-long-legs](old-trails-miss-long-legs.md) | In trails from before 0.13.0, playback can miss a craft that crossed a small area between two points over 6 km apart | fixed |
+| [open-view-misses-moved-cell](open-view-misses-moved-cell.md) | With over 16 shards and no controller, the ships of a cell that had moved left an open view, with no warning | fixed |
+| [outage-leaves-false-last-known](outage-leaves-false-last-known.md) | After an outage, each ship that left was shown for a day where she had been in the outage | fixed |
 | [panels-overflow-sideways](panels-overflow-sideways.md) | A corrected track's panel overflowed sideways, and so did Health with a node down | fixed |
 | [partial-read-misses-track-in-transit](partial-read-misses-track-in-transit.md) | While any shard was down, reads missed tracks that were passing between healthy shards | fixed |
 | [passage-has-a-reports-time](passage-has-a-reports-time.md) | "Who was here?" gives the time and place of a report, and not of the passage | fixed |
@@ -877,6 +933,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
 | [read-by-id-skips-the-barrier](read-by-id-skips-the-barrier.md) | A read by id can give an older version than a client has seen, at a node that is just hearing of the track | fixed |
 | [replaced-archive-hides-lost-alerts](replaced-archive-hides-lost-alerts.md) | Once a lost archive was replaced, the closed alerts that only it had were missing with no gap | fixed |
+| [restarted-node-lacks-bearings](restarted-node-lacks-bearings.md) | A node that had been down showed none of the bearings that came meanwhile | fixed |
 | [restore-after-rewind-omits-ships](restore-after-rewind-omits-ships.md) | A backup that spanned a return to old disks played the minutes after it wrongly, and named no gap | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
 | [restored-alerts-name-no-gap](restored-alerts-name-no-gap.md) | After a restore, lists of alerts and incidents named no gap for the alerts that were lost | fixed |
@@ -934,6 +991,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
 | [geopackage-zones-come-back-as-doubles](geopackage-zones-come-back-as-doubles.md) | Zones that had been through a GeoPackage were imported as doubles | fixed |
 | [hold-shown-in-part](hold-shown-in-part.md) | Showing a hold shows a part of its area, which Export incident then saves | fixed |
+| [host-spelling-freezes-console](host-spelling-freezes-console.md) | With capitals in the hosts' names, or IPv6 addresses, the console never left a dead node | fixed |
 | [import-and-sector-undo-colleague](import-and-sector-undo-colleague.md) | An import or a sector's new shape undoes a colleague's change | fixed |
 | [import-ignores-declared-datum](import-ignores-declared-datum.md) | A file in another datum is saved hundreds of metres from its place | fixed |
 | [import-ignores-settings-in-capitals](import-ignores-settings-in-capitals.md) | An import ignores `RULES` and other settings in capitals | fixed |
@@ -947,6 +1005,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
 | [null-rules-stop-areas](null-rules-stop-areas.md) | Editing a zone whose `rules` were null stopped the console's whole Areas panel | fixed |
 | [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
+| [other-name-freezes-console](other-name-freezes-console.md) | A console that was opened under another name of its node, such as the full one, never leaves that node when it dies | **open** |
 | [panel-live-while-picture-frozen](panel-live-while-picture-frozen.md) | The selected ship's panel said Live under the warning of a frozen picture | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
@@ -956,6 +1015,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [pointer-position-goes-stale](pointer-position-goes-stale.md) | The pointer's position stayed as it was when a search moved the map | fixed |
 | [positions-as-people-write-them](positions-as-people-write-them.md) | The console misreads a longitude that lacks a nought, and refuses many usual ways to write a position | fixed |
 | [reload-fails-while-node-is-dead](reload-fails-while-node-is-dead.md) | A reload shows the browser's error page while the console's node is dead | fixed |
+| [replaced-node-freezes-its-consoles](replaced-node-freezes-its-consoles.md) | Replacing a dead node disabled the consoles that had been loaded from it | fixed |
 | [replaced-text-shown-as-cancelled](replaced-text-shown-as-cancelled.md) | The console marked a ship's text of a fire as cancelled when she sent a further one | fixed |
 | [ruler-loses-merged-and-slow-ends](ruler-loses-merged-and-slow-ends.md) | The ruler loses its reading when an end is merged, or reports once a minute | fixed |
 | [ruler-marks-water-beside-ship](ruler-marks-water-beside-ship.md) | The ruler gives a closest approach to still water beside the ship that was clicked | fixed |
@@ -976,6 +1036,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | What a feed received in an outage of over 30 s never reached the record | fixed |
+| [added-nodes-are-never-used](added-nodes-are-never-used.md) | Running outputs, Java readers and open consoles never move to a node that was added after they started | **open** |
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
 | [ais-backlog-held-until-late](ais-backlog-held-until-late.md) | After a reconnection, an AIS backlog under 30 s old was held until its first reports were late | fixed |
 | [ais-backlog-that-seconds-cannot-tell](ais-backlog-that-seconds-cannot-tell.md) | An untimed AIS backlog at the start of a link is dated whole minutes late if its seconds look like a live link's | unavoidable |
@@ -990,6 +1051,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [backlog-dated-now-beside-another-udp-sender](backlog-dated-now-beside-another-udp-sender.md) | A backlog is dated now if another receiver sends to the same port | fixed |
 | [bare-log-clock-runs-backwards](bare-log-clock-runs-backwards.md) | In a busy AIS log without times whose seconds scatter, guessed times ran backwards and doubled ships | fixed |
 | [batching-drone-silences-whole-port](batching-drone-silences-whole-port.md) | One drone behind a bridge that sends in batches made a feed refuse every drone on its port as late | fixed |
+| [bookkeeping-needs-the-controller](bookkeeping-needs-the-controller.md) | Without the controller, a new feed or sensor was never missed, and casualties were copied again every 10 s | fixed |
 | [cleared-voyage-stays](cleared-voyage-stays.md) | A ship that cleared every field of its voyage kept its old destination | fixed |
 | [close-interrupts-consumer](close-interrupts-consumer.md) | Closing a reader interrupts its consumer, which closes any channel that it is writing | fixed |
 | [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
@@ -1005,10 +1067,12 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | fixed |
 | [drone-sent-to-plotters-as-boat](drone-sent-to-plotters-as-boat.md) | `nmea` sends a drone that states no `kind` as a craft on the water | fixed |
 | [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
+| [exercise-turns-buoys-into-ships](exercise-turns-buoys-into-ships.md) | In an exercise, buoys and satellite positions became live ships, and raised alarms | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
 | [failing-webhook-raises-no-alert](failing-webhook-raises-no-alert.md) | Nobody was told when a webhook kept failing | fixed |
 | [fast-clock-moves-plotters-ships](fast-clock-moves-plotters-ships.md) | `nmea` on a machine with a fast clock threw coasting ships kilometres ahead | fixed |
 | [fast-feed-gives-up-early](fast-feed-gives-up-early.md) | A feed on a fast clock stops retrying `overload` too early | fixed |
+| [feed-cannot-restart-after-outage](feed-cannot-restart-after-outage.md) | A feed that was restarted in or after an outage ran out of memory at every start | fixed |
 | [feed-deaf-after-receiver-reboot](feed-deaf-after-receiver-reboot.md) | After a receiver's machine reboots, its feed hears nothing for 5 minutes | fixed |
 | [feed-dies-on-disk-without-inodes](feed-dies-on-disk-without-inodes.md) | A feed exits at every report once its disk has no inodes left | fixed |
 | [feed-ignores-connections-past-256](feed-ignores-connections-past-256.md) | A listening feed never reads a sensor past its 256th connection, and says nothing | fixed |
@@ -1049,9 +1113,11 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [one-cut-line-stops-the-file](one-cut-line-stops-the-file.md) | One line that has lost its first bytes stops a whole log | fixed |
 | [other-connections-gps-moves-radar](other-connections-gps-moves-radar.md) | A GPS on another connection from a radar's address overrode its `--site` | fixed |
 | [other-status-read-as-a-ships](other-status-read-as-a-ships.md) | A table's `Target status` or `GPS status` is read as a ship's navigational status | fixed |
+| [outage-is-not-called-incomplete](outage-is-not-called-incomplete.md) | When the cluster lost its majority, `nmea` and `asterix` fell silent and raised no alarm | fixed |
 | [outage-report-stored-twice](outage-report-stored-twice.md) | A report from a feed's outage is stored twice if history cannot be read as it is sent again | fixed |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
+| [pair-under-one-name-hides-dead-feed](pair-under-one-name-hides-dead-feed.md) | With the shipped service file, the death of one feed of a pair was never noticed | fixed |
 | [plotter-given-old-position-as-new](plotter-given-old-position-as-new.md) | `nmea` sends a ship's old position as a dead-reckoned one | fixed |
 | [plotter-keeps-incomplete-alarm](plotter-keeps-incomplete-alarm.md) | A plotter's `PICTURE INCOMPLETE` never ended if `nmea` restarted, or the plotter was away at its end | fixed |
 | [plotter-old-picture-behind-narrow-link](plotter-old-picture-behind-narrow-link.md) | Behind a narrow link, `nmea` and `asterix` send an ever older picture | fixed |
@@ -1070,6 +1136,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [recording-mixes-with-real-ships](recording-mixes-with-real-ships.md) | `feed` replays a recording among the real ships without asking | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
+| [restarted-output-leaves-distress-target](restarted-output-leaves-distress-target.md) | `nmea` and `asterix` never take back a target that went while they restarted | **open** |
 | [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
 | [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
@@ -1088,12 +1155,14 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
 | [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | **open** |
+| [stopped-replay-passes-the-guard](stopped-replay-passes-the-guard.md) | A replay that had been stopped was let in among real traffic with no check | fixed |
 | [supplier-kills-sender](supplier-kills-sender.md) | One bad answer from a token supplier stops a `Sender` for good | fixed |
 | [table-erases-destination](table-erases-destination.md) | A table's row with an IMO number or a draught erased the ship's destination and ETA | fixed |
 | [table-imo-ignored](table-imo-ignored.md) | A table's `IMO` column is ignored, so a watch list misses the ship | fixed |
 | [tables-misread-since-fix](tables-misread-since-fix.md) | A fix to tables moved times that were headed as UTC, and flipped some latitudes | fixed |
 | [tagged-marine-radar-never-read](tagged-marine-radar-never-read.md) | A marine radar whose sentences have tag blocks is not recognised | fixed |
 | [timed-radar-log-not-recognised](timed-radar-log-not-recognised.md) | A radar's log with times is not recognised | fixed |
+| [two-feeds-given-one-name](two-feeds-given-one-name.md) | Two feeds that are given the same token and `--name` pass for one, so the death of either goes unnoticed | **open** |
 | [two-radars-of-one-host-mixed](two-radars-of-one-host-mixed.md) | Of two marine radars behind one address, one's targets are placed from the other's position | fixed |
 | [two-tcp-radars-are-one-sensor](two-tcp-radars-are-one-sensor.md) | Two marine radars on two TCP ports of one host were one sensor, and their boats stayed doubled | fixed |
 | [udp-message-split-over-datagrams](udp-message-split-over-datagrams.md) | Messages that a bridge splits over datagrams are dropped | fixed |
@@ -1115,6 +1184,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [e8-overload-case-fails](e8-overload-case-fails.md) | On cores that other work shares, `harbor-watch faults overload` refuses up to 30% of the first coast's timely reports where it allows 1% | **open** |
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
+| [frozen-tracks-count-as-doubles](frozen-tracks-count-as-doubles.md) | While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which the checker then counts as live twice | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
 | [g11-audit-blind-spots](g11-audit-blind-spots.md) | The outside audit did not judge distress, names, search, playback or the binary view, and passed over a store that it could not read back | fixed |
 | [g2-reopening-test-removed](g2-reopening-test-removed.md) | The test that areas reopen beside another sender's flood was removed when it failed | fixed |
