@@ -200,20 +200,24 @@ class ReadTest {
         cluster.settle();
         var box = Bbox.ofDegrees(22.9, 38.9, 23.1, 39.1);
         Set<Integer> around = shardsReadFor(box);
-        int far = IntStream.range(0, 40)
-                .filter(shard -> !around.contains(shard))
-                .findFirst()
-                .orElseThrow();
+        int[] far =
+                IntStream.range(0, 40).filter(shard -> !around.contains(shard)).toArray();
         long cell = cluster.cells().cellAround(Cells.leafAt(World.LAT, cluster.world.centreLon));
         var screen = new Screen(cluster.node(1), new ViewQuery(box, true, true));
         cluster.run(5_000);
+        World.Shard receiver = cluster.world.shards.get(far[0]);
+        receiver.ownership = cluster.cells().assign(cell, far[1]);
+        cluster.world.shards.get(far[1]).hasQuorum = false;
+        cluster.slowToLoad.add(far[1]);
 
         cluster.world.shards.get(cluster.cells().ownerOfWhole(cell)).ownership =
-                cluster.cells().assign(cell, far);
+                cluster.cells().assign(cell, far[0]);
         cluster.run(1_000);
+        receiver.ownership = cluster.cells().assign(cell, far[0]);
+        cluster.run(6_000);
 
-        assertThat(screen.shown().keySet())
-                .anyMatch(id -> cluster.world.shards.get(far).tracks.rowOf(id) >= 0);
+        assertThat(screen.shown().keySet()).anyMatch(id -> receiver.tracks.rowOf(id) >= 0);
+        assertThat(screen.frame.staleShards()).isEmpty();
     }
 
     @Test

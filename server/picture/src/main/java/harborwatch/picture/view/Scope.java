@@ -9,6 +9,7 @@ import harborwatch.stream.cluster.Directory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -212,9 +213,15 @@ final class Scope {
             return;
         }
         movesOfCells = mirror.movesOfCells();
-        if (met.addAll(Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf))
-                && !shards.containsAll(met)) {
-            need(shards);
+        List<Integer> owners = Coverage.shardsFor(box, Objects.requireNonNull(cells), shardCount, this::ownMapOf);
+        if (shards.containsAll(owners) && Collections.disjoint(owners, unconfirmed)) {
+            // Until a cell has arrived, its receiver's map may point to an owner of long ago, which may be down.
+            met.clear();
+            met.addAll(mirror.shardsOfTracksIn(box));
+        }
+        met.addAll(owners);
+        if (!met.equals(Set.copyOf(shards))) {
+            need(owners);
         }
     }
 
