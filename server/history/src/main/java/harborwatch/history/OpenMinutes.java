@@ -135,8 +135,10 @@ final class OpenMinutes implements Backlog.Table {
     }
 
     void write(ByteWriter out) {
-        out.putVarint(sequence).putLong(logTime).putVarint(minutes.size());
-        minutes.values().forEach(minute -> minute.write(out));
+        // The oldest may be removed meanwhile.
+        List<Minute> written = all();
+        out.putVarint(sequence).putLong(logTime).putVarint(written.size());
+        written.forEach(minute -> minute.write(out));
         unshown.write(out);
     }
 
