@@ -22,5 +22,5 @@ In `faults vouch-after-power-cut` with 600 objects, 206 of 212 named ships got n
 | **Put it in the term** | Every replica and successor has it, and 0.13.0 sees an ordinary term. |
 
 **What is left.** If a disk is empty or damaged and the vouch cannot do without it, nobody can know that nothing was lost, so ids still change. So they do if a
-replica is restarted between the vouch and the election, or one of 0.13.0 is needed for the majority. If the operator's word is false, the machines were rebooted and
+replica of 0.13.0 is needed for the majority. If the operator's word is false, the machines were rebooted and
 no other shard recalls the lost stretch, tracks that ended in it come back under their ids. That was already so for a boot of all nodes from old disks.

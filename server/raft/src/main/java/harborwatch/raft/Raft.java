@@ -58,7 +58,6 @@ public final class Raft {
     private long term;
     private int votedFor;
     private boolean retiring;
-    private boolean wasIntact;
     private long standsFromMs = Long.MIN_VALUE;
     private long shownCommit;
     private long appliedIndex;
@@ -89,7 +88,7 @@ public final class Raft {
         log = new RaftLog(saved, members);
         writer = new Writer(self, saved, log, effects);
         term = Math.max(saved.term(), log.end().term());
-        writer.saveTerm(term);
+        writer.saveTerm(term, writer.wasIntact());
         votedFor = self;
         shownCommit = log.commitIndex();
         appliedIndex = shownCommit;
@@ -357,10 +356,10 @@ public final class Raft {
     /** Follows in that term, if it is a later one. */
     void enter(long laterTerm) {
         if (laterTerm > term) {
-            wasIntact = isIntact();
+            boolean wasIntact = isIntact();
             term = laterTerm;
             votedFor = 0;
-            writer.saveTerm(term);
+            writer.saveTerm(term, wasIntact && followsUnsafeRecovery());
             become(new Follower(this));
         }
     }
@@ -399,7 +398,9 @@ public final class Raft {
 
     /** See {@link Message.Report#intact}. */
     boolean isIntact() {
-        return followsUnsafeRecovery() ? wasIntact : writer.incomplete().isEmpty();
+        return followsUnsafeRecovery()
+                ? writer.wasIntact()
+                : writer.incomplete().isEmpty();
     }
 
     boolean hasJustDrawn() {

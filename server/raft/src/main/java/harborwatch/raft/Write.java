@@ -18,6 +18,8 @@ public record Write(@Nullable State state, List<Entry> entries, boolean alone) {
      *     set aside as damaged can go.
      * @param abandon the replica goes on without proof that a peer has what was set aside, so that must first be put
      *     where only an operator deletes it
+     * @param wasIntact the term follows an operator's word, before which the disk showed no loss. If a power cut parts the two,
+     *     it must read as false.
      */
-    public record State(long term, String incomplete, boolean abandon) {}
+    public record State(long term, String incomplete, boolean abandon, boolean wasIntact) {}
 }

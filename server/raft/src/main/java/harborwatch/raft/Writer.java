@@ -27,24 +27,29 @@ final class Writer {
         onlySelf = List.of(self);
         this.log = log;
         this.effects = effects;
-        saved = new Write.State(disk.term(), disk.incomplete(), false);
+        saved = new Write.State(disk.term(), disk.incomplete(), false, disk.wasIntact());
         wanted = saved;
+        saveIncomplete(disk.incomplete());
     }
 
-    void saveTerm(long term) {
-        wanted = new Write.State(term, wanted.incomplete(), wanted.abandon());
+    void saveTerm(long term, boolean wasIntact) {
+        wanted = new Write.State(term, wanted.incomplete(), wanted.abandon(), wasIntact);
     }
 
     void saveIncomplete(String why) {
-        wanted = new Write.State(wanted.term(), why, wanted.abandon());
+        wanted = new Write.State(wanted.term(), why, wanted.abandon(), wanted.wasIntact() && why.isEmpty());
     }
 
     void abandonDamagedFiles() {
-        wanted = new Write.State(wanted.term(), wanted.incomplete(), true);
+        wanted = new Write.State(wanted.term(), wanted.incomplete(), true, wanted.wasIntact());
     }
 
     String incomplete() {
         return wanted.incomplete();
+    }
+
+    boolean wasIntact() {
+        return wanted.wasIntact();
     }
 
     boolean isAbandoning() {
@@ -83,8 +88,9 @@ final class Writer {
         if (state == null) {
             usualMs += (nowMs - begunMs - usualMs) / 8;
         } else {
-            saved = new Write.State(state.term(), state.incomplete(), false);
-            wanted = new Write.State(wanted.term(), wanted.incomplete(), wanted.abandon() && !state.abandon());
+            saved = new Write.State(state.term(), state.incomplete(), false, state.wasIntact());
+            wanted = new Write.State(
+                    wanted.term(), wanted.incomplete(), wanted.abandon() && !state.abandon(), wanted.wasIntact());
         }
     }
 

@@ -14,7 +14,7 @@ final class PauseTest implements Effects {
     @ValueSource(booleans = {true, false})
     void onlyAWriteThatIsSlowWhileTheProcessRunsMakesANodeUnfit(boolean paused) {
         var node = new LocalNode(1, () -> nowMs);
-        var saved = new Saved(1, "", LogEnd.EMPTY, List.of(), 0, List.of(), List.of());
+        var saved = new Saved(1, "", false, LogEnd.EMPTY, List.of(), 0, List.of(), List.of());
         var mark = new Mark(new Progress(1, LogEnd.EMPTY), List.of(1, 2, 3));
         var raft = new Raft(0, node, List.of(1, 2, 3), saved, mark, 1, this);
         raft.flush();

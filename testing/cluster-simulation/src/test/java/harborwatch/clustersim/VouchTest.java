@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -22,17 +23,28 @@ final class VouchTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aVouchForIntactDisksChangesNoId(long seed) {
-        assertThat(renumberedAfter(seed, false)).isEmpty();
+        assertThat(renumberedAfter(seed, false, false)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norDoesARestartBetweenTwoVouches(long seed) {
+        assertThat(renumberedAfter(2 * seed, false, true)).isEmpty();
     }
 
     /** The damaged disk and the dead one may have been the only ones that had the end of some track. */
     @ParameterizedTest
     @MethodSource("seeds")
     void oneThatADamagedDiskIsNeededForDoes(long seed) {
-        assertThat(renumberedAfter(seed, true)).hasSizeGreaterThan(5);
+        assertThat(renumberedAfter(seed, true, false)).hasSizeGreaterThan(5);
     }
 
-    private static Set<Long> renumberedAfter(long seed, boolean oneIsDamaged) {
+    @Test
+    void alsoAfterARestartWhenItsDamageNoLongerShows() {
+        assertThat(renumberedAfter(2, true, true)).hasSizeGreaterThan(5);
+    }
+
+    private static Set<Long> renumberedAfter(long seed, boolean oneIsDamaged, boolean restartsTheFirst) {
         var cluster = new SimulatedCluster(seed, 3, 4, 30);
         cluster.hosts.forEach(Host::start);
         cluster.scheduler.runFor(cluster.random.nextInt(8_000, 12_000));
@@ -66,6 +78,11 @@ final class VouchTest {
         for (Host host : left) {
             cluster.scheduler.runFor(cluster.random.nextInt(1_000, 3_000));
             host.run(process -> process.replicas.all().forEach(replica -> replica.driver.tell(Raft::recoverUnsafely)));
+            if (restartsTheFirst && host.equals(left.getFirst())) {
+                cluster.scheduler.runFor(1_000);
+                host.kill();
+                host.start();
+            }
         }
         int applied = cluster.record.applied.size();
         cluster.scheduler.runFor(10_000);

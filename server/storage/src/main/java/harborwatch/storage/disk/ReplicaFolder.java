@@ -2,6 +2,7 @@ package harborwatch.storage.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.primitives.Longs;
 import harborwatch.raft.Entry;
 import harborwatch.raft.LogEnd;
 import harborwatch.raft.Saved;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -45,6 +47,9 @@ public final class ReplicaFolder implements Closeable {
     private final Path checkpointFile;
     private final Path storeFolder;
     private final Path note;
+    /** It holds the term for which {@link Write.State#wasIntact} is true. */
+    private final Path intactNote;
+
     private final Path noCheckpointYet;
     private final SetAside setAside;
     private final Path diverged;
@@ -62,6 +67,7 @@ public final class ReplicaFolder implements Closeable {
         checkpointFile = folder.resolve("checkpoint");
         storeFolder = folder.resolve("store");
         note = folder.resolve("incomplete");
+        intactNote = folder.resolve("was-intact");
         noCheckpointYet = folder.resolve("store-is-new");
         setAside = new SetAside(folder);
         diverged = folder.resolve("diverged");
@@ -223,12 +229,21 @@ public final class ReplicaFolder implements Closeable {
                 new Saved(
                         savedTerm.orElse(0),
                         incomplete,
+                        wasIntactIn(savedTerm.orElse(0)),
                         checkpointEnd,
                         checkpointForks,
                         firstIndex,
                         entries.termEnds(),
                         members),
                 entries.files());
+    }
+
+    private boolean wasIntactIn(long term) throws IOException {
+        try {
+            return Arrays.equals(DurableFiles.read(intactNote), Longs.toByteArray(term));
+        } catch (DamageException | NoSuchFileException e) {
+            return false;
+        }
     }
 
     private String reason() throws IOException {
@@ -248,6 +263,11 @@ public final class ReplicaFolder implements Closeable {
         }
         if (state.abandon()) {
             setAside.abandon();
+        }
+        if (state.wasIntact()) {
+            DurableFiles.write(intactNote, Longs.toByteArray(state.term()));
+        } else if (Files.deleteIfExists(intactNote)) {
+            DurableFiles.sync(folder);
         }
         if (!savedTerm.equals(OptionalLong.of(state.term()))) {
             raft.saveTerm(state.term());

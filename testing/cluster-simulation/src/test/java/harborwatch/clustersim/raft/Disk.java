@@ -16,6 +16,7 @@ public final class Disk {
 
     long term;
     String incomplete = "its disk is new";
+    private boolean wasIntact;
 
     @Nullable
     Mark mark;
@@ -73,6 +74,7 @@ public final class Disk {
         return new Saved(
                 term,
                 incomplete,
+                wasIntact,
                 checkpointEnd(),
                 checkpoint == null ? List.of() : checkpoint.forks,
                 firstIndex,
@@ -90,6 +92,7 @@ public final class Disk {
         if (steps > 0 && state != null) {
             term = state.term();
             incomplete = state.incomplete();
+            wasIntact = state.wasIntact();
         }
         if (steps > 1 && !write.entries().isEmpty()) {
             truncateFrom(write.entries().getFirst().index());
@@ -131,6 +134,7 @@ public final class Disk {
         var copy = new Disk();
         copy.term = term;
         copy.incomplete = incomplete;
+        copy.wasIntact = wasIntact;
         copy.entries.addAll(entries);
         copy.firstIndex = firstIndex;
         copy.checkpoint = checkpoint;
