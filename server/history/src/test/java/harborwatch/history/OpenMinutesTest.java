@@ -26,7 +26,7 @@ final class OpenMinutesTest {
                 begun.complete(null);
                 for (int left = MINUTES; left > 0; left--) {
                     open.removeOldest();
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
             });
             begun.join();

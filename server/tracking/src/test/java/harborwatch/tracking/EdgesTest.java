@@ -100,6 +100,19 @@ class EdgesTest {
                 .isEqualTo(pointMs == handedOverMs ? List.of() : List.of(shown.ceilingKey(pointMs + 2_000)));
     }
 
+    /** Her points are 13 s apart, so one of these crosses just after one. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32})
+    void aSlowShipsTrailIsLeftToHistoryAfterAHandoff(int crossesAt) {
+        desk.play(0, 200, second -> {
+            desk.report("radar", 2.0 * (second - crossesAt), 0);
+            TrackRows rows = desk.picture.rows();
+            assertThat(desk.liveRows()).allMatch(row -> (rows.flags(row) & TrackRows.FLAG_RESUMES_TRAIL) == 0);
+        });
+
+        assertThat(desk.tracksHandedOff).isEqualTo(1);
+    }
+
     private static List<Long> marked(Map<Long, Integer> flagsByTime, int flag) {
         return flagsByTime.keySet().stream()
                 .filter(time -> (flagsByTime.getOrDefault(time, 0) & flag) != 0)

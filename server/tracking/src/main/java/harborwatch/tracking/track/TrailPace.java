@@ -10,6 +10,12 @@ import harborwatch.model.TrailSpacing;
  * tracker can tell it when the next is due.
  */
 public final class TrailPace {
+    /**
+     * A slower track is not marked. After a takeover the mark may fall on a point that reads leave out, and history would count
+     * up to 20 s from that.
+     */
+    private static final double SLOW_MPS = 3;
+
     private long pointMs;
     private int latE6;
     private int lonE6;
@@ -21,7 +27,7 @@ public final class TrailPace {
         @Override
         public void write(Track track, ByteWriter out) {
             long ageMs = track.timeMs - track.publication.trailPace.pointMs;
-            if (ageMs > 0 && ageMs < TrailSpacing.SHORTEST_GAP_MS) {
+            if (ageMs > 0 && ageMs < TrailSpacing.SHORTEST_GAP_MS && track.speedMps() > SLOW_MPS) {
                 out.putVarint(ageMs);
             }
         }
