@@ -1,12 +1,16 @@
 package harborwatch.cli.backup;
 
+import harborwatch.api.history.BackupEndpoints;
 import harborwatch.api.history.BackupEndpoints.Listing;
+import harborwatch.client.RefusedException;
+import harborwatch.control.state.Change;
 import harborwatch.history.BackupItem;
 import harborwatch.history.Backups;
 import harborwatch.history.ItemVersions;
 import harborwatch.history.gaps.Gaps;
 import harborwatch.history.gaps.Period;
 import harborwatch.history.observations.SegmentCopy;
+import harborwatch.model.ByteReader;
 import harborwatch.model.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,6 +77,13 @@ final class BackupRun {
                 missed = missed.and(listed.gapsWithout(item));
             }
         }
+        var later = new HashSet<String>();
+        for (BackupItem item : overflownSinceTheListing()) {
+            if (folder.isIntact(item) || copy(item)) {
+                add(item);
+                later.add(item.id());
+            }
+        }
         List<BackupItem> items = held.values().stream().flatMap(List::stream).toList();
         List<BackupItem> damaged = items.stream()
                 .filter(item -> !checked.contains(folder.fileOf(item, 0)) && !folder.isIntact(item))
@@ -84,7 +95,6 @@ final class BackupRun {
             completeFrom = now.completeFrom();
             gaps = gaps.and(Gaps.inObservations(Period.before(now.time())));
         }
-        var later = new HashSet<String>();
         Stream.concat(before.laterItems().stream(), now.laterItems().stream()).forEach(item -> later.add(item.id()));
         now.items().forEach(item -> later.remove(item.id()));
         var manifest = new Manifest(
@@ -98,6 +108,26 @@ final class BackupRun {
                 now.lineage());
         folder.save(manifest);
         return new Outcome(manifest, missed, damaged, outlived, lostRows);
+    }
+
+    /** The shards may have dropped closed alerts before their table was read, into files that the listing lacks. */
+    private List<BackupItem> overflownSinceTheListing() throws IOException, InterruptedException {
+        byte[] names;
+        try {
+            names = source.read(BackupEndpoints.OVERFLOWN_ALERTS, 0);
+        } catch (RefusedException e) {
+            // A node of 0.14.0 does not know the question.
+            if (e.status() == 400) {
+                return List.of();
+            }
+            throw e;
+        }
+        return names.length == 0
+                ? List.of()
+                : Change.readTable(new ByteReader(names)).keySet().stream()
+                        .filter(name -> !held.containsKey(name))
+                        .map(name -> new BackupItem(name, BackupItem.FINAL, 1, 0))
+                        .toList();
     }
 
     /**

@@ -121,6 +121,17 @@ final class BackupRunTest {
     }
 
     @Test
+    void alertsThatOverflowBetweenTheListingAndTheReadOfTheirTableAreCopied() throws Exception {
+        var file = new BackupItem("overflow-alerts-all-1-2-1-0123456789abcdef", BackupItem.FINAL, 1, 0);
+        contents.put(file, new byte[] {1});
+        contents.put(BackupEndpoints.OVERFLOWN_ALERTS, BackupEndpoints.partOf(Map.of(file.id(), ""), 0, 1));
+
+        assertThat(run(table("alerts", Map.of())).manifest().laterItems())
+                .containsExactly(file)
+                .allMatch(folder::isIntact);
+    }
+
+    @Test
     void theSeamBetweenTwoHistoriesOfTheTracksIsAGap() throws Exception {
         ClusterState oldDisk = registry;
         registry = new Leaps(registry).to(100);

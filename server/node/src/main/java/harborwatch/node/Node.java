@@ -135,6 +135,9 @@ public final class Node implements Closeable {
         gossip = new Gossip(peers, links::nodes, copy, level, System::currentTimeMillis, Timers::monotonicMs);
         // A node joins and catches up on the strength of its certificate, and not of a token.
         ownRequests = new ControllerClient(peers, copy, this::controllerLeader, () -> true, new SecureRandom());
+        ObjLongConsumer<Runnable> saver = reconciler.once("state-save");
+        copy.saveWith(() ->
+                CompletableFuture.runAsync(() -> stateKeeper.saveIfDue(copy.get()), task -> saver.accept(task, 0)));
         levelKeeper = new LevelKeeper(config.id(), level, ownRequests::submit);
         contact = new Contact(
                 gossip,

@@ -57,11 +57,19 @@ final class StateKeeper {
      */
     @SuppressWarnings("ReferenceEquality")
     synchronized List<Change.TableEdit> revocationsMissingFrom(ClusterState state) {
-        return state == tried ? List.of() : Tokens.revocationsLost(tried, state, Sessions.revivedIn(state, tried));
+        return state == tried || isOutdated(state)
+                ? List.of()
+                : Tokens.revocationsLost(tried, state, Sessions.revivedIn(state, tried));
+    }
+
+    /** Another thread may have saved a later state since this one was taken. */
+    private boolean isOutdated(ClusterState state) {
+        return state.version() < tried.version();
     }
 
     synchronized void save(ClusterState state) {
         if ((state.version() == tried.version() && !failed)
+                || isOutdated(state)
                 || !revocationsMissingFrom(state).isEmpty()) {
             return;
         }

@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,9 @@ public final class BackupEndpoints implements Endpoints {
 
     /** In place of an item's id. */
     private static final String GAPS = "gaps";
+
+    /** Not itself copied. Its keys name the overflow's files of alerts as they are now, which may be more than were listed. */
+    public static final BackupItem OVERFLOWN_ALERTS = new BackupItem("alerts-in-overflow", "now", 1, 0);
 
     public static final int ENTRIES_PER_PART = 5_000;
     private static final int CHARS_PER_PART = 4 << 20;
@@ -240,6 +244,13 @@ public final class BackupEndpoints implements Endpoints {
             CompletableFuture<Map<String, String>> found = DroppedAlerts.find(version, oldAlerts);
             Replies.when(
                     request, found, rows -> Replies.bytes(request, "application/octet-stream", partOf(rows, 0, 1)));
+        } else if (item.id().equals(OVERFLOWN_ALERTS.id())) {
+            Replies.when(request, registry.sync(), _ -> {
+                Map<String, String> names =
+                        overflow.touching(Bundle.Kind.ALERTS, new Period(0, Long.MAX_VALUE)).stream()
+                                .collect(Collectors.toMap(Bundle::name, _ -> ""));
+                Replies.bytes(request, "application/octet-stream", partOf(names, 0, 1));
+            });
         } else if (item.id().startsWith(Bundle.PREFIX)) {
             Bundle bundle = Bundle.named(item.id());
             Replies.bounded(

@@ -5,6 +5,7 @@ import harborwatch.model.ByteWriter;
 import harborwatch.stream.cluster.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * One node's copy of the {@link ClusterState}. It holds only committed states and never goes back. Any node serves
@@ -24,6 +26,7 @@ import java.util.function.Predicate;
 public final class StateCopy {
     private static final String PULL = "state";
     private static final String NEWS = "state-news";
+    private static final String SAVE = "state-save";
     private static final int VERSION = 1;
     private static final int IN_PIECES = 2;
     private static final long PULL_TIMEOUT_MS = 3000;
@@ -32,6 +35,7 @@ public final class StateCopy {
     private static final long PIECE_TIMEOUT_MS = 60_000;
 
     private static final long NEWS_TIMEOUT_MS = 300;
+    private static final long SAVE_TIMEOUT_MS = 2000;
 
     private final Peers peers;
     private final Executor executor;
@@ -58,6 +62,7 @@ public final class StateCopy {
         this.peers = peers;
         this.executor = executor;
         peers.respond(PULL, (from, request) -> CompletableFuture.supplyAsync(() -> answer(from, request), executor));
+        saveWith(CompletableFuture::allOf);
         peers.respond(
                 NEWS,
                 (from, news) -> new Pull(from, versionIn(new ByteReader(news)), false)
@@ -123,6 +128,19 @@ public final class StateCopy {
                                 .thenRun(() -> behind.remove(node)))
                         .toArray(CompletableFuture[]::new))
                 .handle((_, _) -> List.copyOf(behind));
+    }
+
+    /** {@code save} completes once this copy's tokens are on the node's disk. */
+    public void saveWith(Supplier<CompletableFuture<Void>> save) {
+        peers.respond(SAVE, (_, request) -> save.get().thenApply(_ -> request));
+    }
+
+    /** Waits for some nodes to put their tokens on disk. One that cannot, or is slow, is passed over. */
+    public CompletableFuture<Void> saveOn(Collection<Integer> nodes) {
+        return CompletableFuture.allOf(nodes.stream()
+                        .map(node -> peers.request(node, SAVE, ByteBuffer.allocate(0), SAVE_TIMEOUT_MS))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null);
     }
 
     /** Takes a committed entry. */

@@ -169,11 +169,17 @@ public final class Contact implements Freshness {
     @Override
     public CompletableFuture<Confirmation> reachAll() {
         long version = copy.get().version();
-        return spreadToHalf(DOWN_AFTER_MS)
-                .thenCompose(silent -> silent.isEmpty()
-                        ? CompletableFuture.completedFuture(Confirmation.BY_ALL)
-                        : CompletableFuture.supplyAsync(
-                                () -> confirmation(silent, version), afterMs.apply(LONGEST_UNAWARE_MS)));
+        return spreadToHalf(DOWN_AFTER_MS).thenCompose(silent -> {
+            // After a power cut, a node goes by its own disk for status and for a vouch, until the controller is back.
+            CompletableFuture<Void> saved = copy.saveOn(copy.get().topology().members().keySet().stream()
+                    .filter(node -> !silent.contains(node))
+                    .toList());
+            CompletableFuture<Confirmation> confirmed = silent.isEmpty()
+                    ? CompletableFuture.completedFuture(Confirmation.BY_ALL)
+                    : CompletableFuture.supplyAsync(
+                            () -> confirmation(silent, version), afterMs.apply(LONGEST_UNAWARE_MS));
+            return saved.thenCompose(_ -> confirmed);
+        });
     }
 
     @Override

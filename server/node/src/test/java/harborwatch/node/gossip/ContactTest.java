@@ -185,6 +185,18 @@ final class ContactTest {
     }
 
     @Test
+    void aRevocationIsConfirmedOnlyOnceTheNodesThatHaveItHaveItOnDisk() {
+        start(3);
+        var disk = new CompletableFuture<Void>();
+        node(2).copy.saveWith(() -> disk);
+        CompletableFuture<Confirmation> revoked = revokeOn(1);
+        assertThat(revoked).isNotDone();
+
+        disk.complete(null);
+        assertThat(revoked).isCompletedWithValue(Confirmation.BY_ALL);
+    }
+
+    @Test
     void revokingDoesNotWaitWhenAllNodesAnswer() {
         start(3);
         assertThat(revokeOn(1)).isCompletedWithValue(Confirmation.BY_ALL);
