@@ -207,6 +207,15 @@ def drill(record: Record, story: str, last_kind: str = "distress", finished: boo
     record.drills.append(Drill(story, SHIP, 1, 200, finished))
 
 
+def signal_a_lesser_kind(record: Record, sounds: bool) -> None:
+    last = alert(3, emergency="distress", notes=[{"text": "seen"}, {"text": "The emergency is also squawk_7600."}])
+    if sounds:
+        del last["acknowledged"]
+    alerted(record, alert(1, emergency="distress"), alert(2, emergency="distress"), last)
+    record.alert_actions.clear()
+    record.drills.append(Drill("lesser_kind", SHIP, 1, 200, True))
+
+
 def lose_a_call(record: Record) -> None:
     alerted(record)
     record.calls.append(Call("mmsi:240000002", "distress", 1, 1.1, "listed"))
@@ -382,6 +391,7 @@ PLANTS: dict[str, Callable[[Record], object]] = {
     "drill left other alerts, too many": lambda r: drill(r, "change_kind", twice=True),
     "drill never finished": lambda r: drill(r, "fly", finished=False),
     "acknowledgement outlived its kind of emergency": lambda r: drill(r, "change_kind", last_kind="epirb"),
+    "acknowledgement outlived its kind of emergency, with a lesser one": lambda r: signal_a_lesser_kind(r, False),
     "old name shown": lambda r: rename(r, "ARGO"),
     "name lost": lambda r: rename(r, "THETIS", callsign=None),
     "name invented": lambda r: rename(r, "THETIS", at=5),
@@ -442,6 +452,7 @@ SOUND: dict[str, Callable[[Record], object]] = {
     "an event with its alert": lambda r: trespass(r, "enter", 1),
     "a near miss": lambda r: trespass(r, "pass by", 0),
     "a list of sectors from before a change": lambda r: list_sectors(r, 4),
+    "a lesser kind of emergency that sounds": lambda r: signal_a_lesser_kind(r, True),
     "a drill": lambda r: drill(r, "fly"),
     "a playback": lambda r: play_back(r, {}),
     "a playback of empty water": lambda r: play_back(r, box=Box(2, 2, 3, 3)),

@@ -105,6 +105,12 @@ def change_kind(craft: Craft, stop: Event) -> None:
     craft.call(stop, "distress")
 
 
+def lesser_kind(craft: Craft, stop: Event) -> None:
+    craft.call(stop, "distress")
+    craft.act(stop, "acknowledge")
+    craft.call(stop, "squawk_7600")
+
+
 def mention_first(craft: Craft, stop: Event) -> None:
     craft.call(stop, "mentioned", text="WAS THAT A MAYDAY")
     craft.act(stop, "acknowledge")
@@ -123,7 +129,10 @@ def fly(craft: Craft, stop: Event) -> None:
 
 STORIES: dict[str, Callable[[Craft, Event], None]] = {
     story.__name__: story
-    for story in (call_after_cancelling, cancel_first, repeat_after_a_close, call_after_a_close, change_kind, mention_first, fly)
+    for story in (
+        *(call_after_cancelling, cancel_first, repeat_after_a_close, call_after_a_close),
+        *(change_kind, lesser_kind, mention_first, fly),
+    )
 }
 
 

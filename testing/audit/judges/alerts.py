@@ -134,6 +134,11 @@ def _notes(alert: Json) -> list[str]:
     return [note["text"] for note in alert["notes"]]
 
 
+def kinds_of(alert: Json) -> list[str | None]:
+    """The kind of emergency that it shows, and the notes of lesser ones."""
+    return [alert.get("emergency"), *(text for text in _notes(alert) if text.startswith("The emergency is also "))]
+
+
 def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty]) -> Iterator[Breach]:
     for id in seen.versions:
         history = seen.history(id)
@@ -141,7 +146,7 @@ def _judge_lives(record: Record, seen: Sightings, casualties: dict[str, Casualty
             if old["closed"] and {name for name in old | new if old.get(name) != new.get(name)} - {"shard"} != NOTED:
                 yield Breach("closed alert changed", f"{old} to {new}")
             if "acknowledged" in old and new.get("acknowledged") != old["acknowledged"]:
-                if new.get("emergency") == old.get("emergency"):
+                if kinds_of(new) == kinds_of(old):
                     yield Breach("acknowledgement lost", f"{old} to {new}")
             if "shelved" in old and "shelved" not in new and new["priority"] == old["priority"] and not new["closed"]:
                 yield Breach("shelving lost", f"{old} to {new}")

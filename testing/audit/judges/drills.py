@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.judges.alerts import Sightings
+from audit.judges.alerts import Sightings, kinds_of
 from audit.judges.evidence import Breach, Evidence
 
 FORETOLD = {
@@ -12,6 +12,7 @@ FORETOLD = {
     "repeat_after_a_close": [False],
     "call_after_a_close": [False, True],
     "change_kind": [True],
+    "lesser_kind": [True],
     "mention_first": [True],
     "fly": [True],
 }
@@ -25,7 +26,7 @@ def judge(evidence: Evidence) -> Iterator[Breach]:
     for drill in evidence.record.drills:
         own = [history for history in histories if history[-1].get("identity") == drill.identity]
         for old, new in (pair for history in own for pair in pairwise(history)):
-            if old.get("emergency") != new.get("emergency") and new.get("acknowledged", {}) == old.get("acknowledged"):
+            if kinds_of(old) != kinds_of(new) and new.get("acknowledged", {}) == old.get("acknowledged"):
                 yield Breach("acknowledgement outlived its kind of emergency", f"{old} to {new}")
         ends = [history[-1] for history in own if "into" not in history[-1]]
         alarms = [one["active"] and not one["closed"] and one.get("emergency") == "distress" for one in ends]

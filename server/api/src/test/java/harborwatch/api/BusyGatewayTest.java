@@ -1,5 +1,7 @@
 package harborwatch.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static harborwatch.api.TestServer.ADMIN;
 import static harborwatch.api.TestServer.line;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -77,6 +79,21 @@ class BusyGatewayTest {
 
         workersHaveSaved(2, 3);
         assertThat(server.send(post(body)).statusCode()).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSearchForALargeBodysRepeatsNamesItsAreasIfTheClusterNeedsThem(boolean needsAreas) {
+        var asked = new CompletableFuture<ObservationIds>();
+        server.needsAreas = needsAreas;
+        server.savedAmong = ids -> {
+            asked.complete(ids);
+            return CompletableFuture.completedFuture(new ObservationIds());
+        };
+
+        server.send(post(IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining())));
+
+        assertThat(asked.join().areas()).hasSize(needsAreas ? 1 : 0);
     }
 
     @Test

@@ -51,6 +51,7 @@ public final class TestServer implements AutoCloseable {
     final HttpClient http = HttpClient.newHttpClient();
     final FakeNode node;
     final int port;
+    volatile boolean needsAreas;
     volatile long lastDeadline;
     volatile int lastAtSenderMs;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
@@ -85,7 +86,7 @@ public final class TestServer implements AutoCloseable {
                 new IngestEndpoints(
                         recorded,
                         ids -> savedAmong.apply(ids),
-                        () -> false,
+                        () -> needsAreas,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         IngestEndpoints.Bearings.NONE,
                         limits,

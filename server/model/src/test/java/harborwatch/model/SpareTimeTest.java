@@ -1,5 +1,7 @@
 package harborwatch.model;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +23,22 @@ class SpareTimeTest {
 
         assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(RejectedExecutionException.class);
         queue.forEach(Runnable::run);
+        assertThat(reads).hasValue(0);
+    }
+
+    @Test
+    void soIsOneBehindALongQueueInTheRealPool() {
+        var isFree = new CompletableFuture<Void>();
+        try (ExecutorService pool = SpareTime.pool("reads")) {
+            try {
+                IntStream.range(0, 3_000).forEach(_ -> pool.execute(isFree::join));
+                CompletableFuture<Integer> read = SpareTime.beginWithin(1, pool, reads::incrementAndGet);
+
+                assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(RejectedExecutionException.class);
+            } finally {
+                isFree.complete(null);
+            }
+        }
         assertThat(reads).hasValue(0);
     }
 

@@ -1,5 +1,6 @@
 package harborwatch.clustersim;
 
+import harborwatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
@@ -106,6 +107,17 @@ class ClusterSimulationTest {
                                 record.commitsWithSummaries(Summary.Kind.TRACKS),
                                 record.commitsWithSummaries(Summary.Kind.TRAILS))))
                 .allMatch(commits -> commits.getFirst() > 0 && commits.getLast() > 2);
+    }
+
+    /** About one seed in four shows it, and any change shifts which. */
+    @Test
+    @KnownBug("queue-after-a-fault-is-called-overload")
+    void aSmallCoastIsNeverToldOfAnOverload() {
+        assertThat(LongStream.range(7, 47)
+                        .mapToObj(seed -> run(seed, _ -> new SimulatedCluster(seed, 3, 3, 800).run()).brokenPromise())
+                        .filter(broken -> broken.contains("was OVERLOAD"))
+                        .findFirst())
+                .isEmpty();
     }
 
     @Test

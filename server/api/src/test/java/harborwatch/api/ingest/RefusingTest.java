@@ -90,9 +90,11 @@ class RefusingTest {
                 {"seq":70,"sensor":"ré",%1$s}
                 {"sensor":"ré","seq":1,"emergency":"sart",%1$s}
                 {"sensor":"ré","seq":2,"emergency":"sart",%1$s}
+                {"sensor":"ré","seq":71e0,%1$s}
+                {"sensor":"ré","seq":70e0,%1$s}
                 {"sensor":"ré","seq":""".formatted(REST));
 
-        assertThat(skim.maybeAmong(savedId())).containsExactly(2, 3, 5, 8);
+        assertThat(skim.maybeAmong(savedId())).containsExactly(2, 3, 5, 9, 10);
         assertThat(skim.maybeDistress()).containsExactly(6, 7);
     }
 

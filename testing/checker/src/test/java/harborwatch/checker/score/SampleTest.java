@@ -1,5 +1,8 @@
 package harborwatch.checker.score;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.checker.score.Sample.Shown;
@@ -41,6 +44,20 @@ class SampleTest {
     void aTrackTooManyIsADouble(String flaw, String tracks) {
         assertThat(doubled(tracks, 10)).as(flaw).contains(0);
         assertThat(doubled(tracks, 3)).as(flaw).contains(0);
+    }
+
+    /** Every way to lay four tracks of the three ships on them, beside them and between them. */
+    @Test
+    void aShipWithTwoTracksIsDoubledHoweverTheOthersAreMisplaced() {
+        List<Integer> places = List.of(0, 10, 100, 200, 300, 400);
+        for (List<Integer> at : Lists.cartesianProduct(places, places, places, places)) {
+            String tracks = "0@%d 0@%d 1@%d 2@%d".formatted(at.toArray());
+
+            assertThat(doubled(tracks, 10)).as(tracks).contains(0);
+            if (at.stream().anyMatch(metres -> metres <= 10)) {
+                assertThat(doubled(tracks, 3)).as(tracks).isNotEmpty();
+            }
+        }
     }
 
     private static int[] doubled(String tracks, int reportsOfEach) {
