@@ -3,7 +3,7 @@
 - State: open
 - Kind: data
 - Found by: a trial of a false vouch on three real nodes
-- Test: none, since the nodes cannot tell it from the vouch in `VouchTest.aVouchForIntactDisksChangesNoId`
+- Test: `FalseVouchTest.noTrackThatHadEndedOrBeenMergedIsShownAgain`
 
 Two disks of three were copied. A supervisor then ended two tracks and merged a third. All machines lost power, the two were booted from the copies, and
 were vouched for. All three tracks were live again, on their own ships, with higher versions than any before.

@@ -3,7 +3,7 @@
 - State: open
 - Kind: stalls
 - Found by: a review of the design
-- Test: none yet
+- Test: `OneDiskTest.twoIntactDisksOfThreeServeAfterAPowerCut`
 
 A replica cannot tell a reboot from a reboot with an old copy of its disk: the two leave the same bytes. Take three replicas, where a write was
 confirmed by A and B alone. A is gone, and B returns with a disk from before that write. B and C now see exactly what they would see if the write had

@@ -3,7 +3,7 @@
 - State: open
 - Kind: stalls
 - Found by: a review of the design
-- Test: none yet
+- Test: `LostMajorityTest.newReportsAreSavedEverywhereWhileSevenNodesOfTenAreUp`
 
 An acknowledged report is on 3 of 5 replicas. If those three are down, no other node has it, and going on would lose it or apply it twice. To outlast
 every minority of N nodes, each report would have to be on a majority of all N, so that no node that is added would add capacity. The brief's own

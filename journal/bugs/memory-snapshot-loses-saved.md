@@ -3,7 +3,7 @@
 - State: open
 - Kind: data
 - Found by: a review of the design
-- Test: none, since no node can tell it from a pause
+- Test: `OneDiskTest.aMachineThatIsRestoredWithItsMemoryElectsNoLeaderThatLacksASavedEntry`
 
 The node then holds the same bytes, marks and clocks as one that was paused, and no gate runs. [The vote gate](../vote-gate.md) has the proof. Only the hypervisor's generation id differs,
 which depends on the platform and has not been tried. Restore the disk alone, and boot.

@@ -192,3 +192,10 @@ test('an export of observations has the gaps that the cluster states', async () 
   const { gaps } = await fetchObservations(() => Promise.resolve(page), '');
   expect(gaps).toEqual([span(20, 40)]);
 });
+
+// This shows the open bug playback-panel-lags-its-symbol.
+test.fails("a ship's stated position is where her symbol is drawn", () => {
+  const recording = new Recording([{ track: 'a', points: [at(0, 23), at(180, 23.04)], shown: [span(0, 180)] }]);
+  const stated = recording.moversAt(90_000).map(({ track }) => track.lon.toFixed(3));
+  expect(stated).toEqual(lonsAt(recording, 90));
+});

@@ -15,3 +15,32 @@ test.each([
 ])('a row of a table with no sound number is refused', (pasted, blamed) =>
   expect(() => identitiesIn(pasted)).toThrow(`"${blamed}"`),
 );
+
+const readOrRefused = (pasted: string) => {
+  try {
+    return identitiesIn(pasted);
+  } catch {
+    return [];
+  }
+};
+
+// These show open bugs: watch-list-misreads-pasted-rows and watch-list-refuses-usual-columns.
+test.fails('a ship with two numbers is one entry', () =>
+  expect(readOrRefused('STAR\t9074729\t237555030')).not.toHaveLength(2),
+);
+
+test.fails('a phone number is no ship', () =>
+  expect(readOrRefused('STAR\t237555030\t912345678')).not.toContain('mmsi:912345678'),
+);
+
+test.fails('a mistyped MMSI is not dropped in silence', () =>
+  expect(() => identitiesIn('STAR\t9074729\t237O55O30')).toThrow('237O55O30'),
+);
+
+test.fails("a coast station's MMSI that has lost its zeros is no IMO number", () =>
+  expect(readOrRefused('5030000')).not.toContain('imo:5030000'),
+);
+
+test.fails.each(['OCEAN 2000', 'SV1234', '17', '2026-03-01', '-'])('a column with %s is passed over', (cell) =>
+  expect(readOrRefused(`237555030\t${cell}`)).toEqual(['mmsi:237555030']),
+);

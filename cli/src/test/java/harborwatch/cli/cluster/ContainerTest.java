@@ -7,14 +7,19 @@ import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -126,6 +131,47 @@ final class ContainerTest {
         return new String(inNamespace(script).start().getInputStream().readAllBytes(), UTF_8);
     }
 
+    /** nginx plays the nodes too, with no TLS. The second answers as one that is cut off. */
+    @Test
+    @KnownBug("nginx-keeps-using-cut-off-node")
+    void nginxPassesOverANodeThatIsCutOff() throws Exception {
+        String nodes = IntStream.rangeClosed(1, 3)
+                .mapToObj(node -> "server { listen 127.0.0.1%d:%d; return %d; }"
+                        .formatted(node, basePort + 1, node == 2 ? 503 : 200))
+                .collect(Collectors.joining());
+        startNginx(nodes + "\n"
+                + Files.readString(PACKAGING.resolve("nginx.conf"))
+                        .replaceAll("server \\w+:840(\\d)", "server 127.0.0.1$1:" + (basePort + 1))
+                        .replaceAll("(?m)^ *(proxy_)?ssl_.*", "")
+                        .replace("https://", "http://")
+                        .replace("listen 443 ssl http2", "listen 127.0.0.1:" + (basePort + 9)));
+        // It writes this once it listens. If it has ended, the first request throws.
+        while (!Files.exists(root.resolve("nginx.pid")) && processes.getLast().isAlive()) {
+            Thread.sleep(10);
+        }
+        var call = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (basePort + 9) + "/v1/calls"))
+                .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+
+        try (var client = HttpClient.newHttpClient()) {
+            for (int calls = 0; calls < 6; calls++) {
+                assertThat(client.send(call, HttpResponse.BodyHandlers.discarding())
+                                .statusCode())
+                        .isEqualTo(200);
+            }
+        }
+    }
+
+    /** That is where {@code kubectl port-forward} connects. */
+    @Test
+    @KnownBug("port-forward-is-refused")
+    void aPodListensOnItsLoopbackAddressToo() throws IOException {
+        ClusterFolder folder = ClusterFolder.create(
+                root.resolve("coast"), List.of(new ClusterFolder.Host("node-1" + PEERS, "main")), basePort, Map.of());
+
+        assertThat(folder.config(1).listen().http().host()).isIn("0.0.0.0", "::");
+    }
+
     /** With the image's user, and the StatefulSet's arguments and limits. It can write only on its volume and in /dev/shm. */
     private Process startPod(int node) throws IOException {
         JsonNode container;
@@ -163,6 +209,10 @@ final class ContainerTest {
                 .replace("proxy_set_header Host $http_host;", "")
                 .replace("listen 443", "listen 127.0.0.1:" + (basePort + 9))
                 .replace("/etc/harbor-watch", root + "/etc/harbor-watch");
+        startNginx(site);
+    }
+
+    private void startNginx(String site) throws IOException {
         String scratch = List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi").stream()
                 .map(use -> "%s_temp_path %s/%s;".formatted(use, root, use))
                 .collect(Collectors.joining());

@@ -592,6 +592,19 @@ final class RuleAlertsTest {
         assertThat(coast.alerts.values()).anyMatch(alert -> alert.track() == ship.id);
     }
 
+    @Test
+    @KnownBug("briefly-heard-ship-is-called-late")
+    void aShipThatIsHeardBrieflyInAZoneIsCalledWithinFiveMinutes() {
+        order(zone(0, Cause.ENTER));
+        Ship brief = coast.ship(0, SHIP, 0);
+        brief.isUnconfirmed = true;
+        sail(brief, 0, 10);
+
+        coast.pass(300_000);
+
+        assertThat(coast.alerts).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"none,1", "live,0", "ended,0"})
     void aBrieflyHeardShipIsCalledUnlessItHasATrackOnAnotherShard(String other, int alerts) {

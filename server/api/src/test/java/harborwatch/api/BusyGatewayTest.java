@@ -1,7 +1,5 @@
 package harborwatch.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static harborwatch.api.TestServer.ADMIN;
 import static harborwatch.api.TestServer.line;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -28,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with no memory to spare reads no body whole. */
 @Timeout(60)
@@ -91,7 +91,8 @@ class BusyGatewayTest {
             return CompletableFuture.completedFuture(new ObservationIds());
         };
 
-        server.send(post(IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining())));
+        server.send(
+                post(IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining())));
 
         assertThat(asked.join().areas()).hasSize(needsAreas ? 1 : 0);
     }

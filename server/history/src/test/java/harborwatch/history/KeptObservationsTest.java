@@ -17,6 +17,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.stream.segment.SegmentEncoder;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -262,6 +263,25 @@ final class KeptObservationsTest {
             rows.setPosition(row, now, 390_000_000, 230_000_000 + 2_000 * times.size(), 5, Float.NaN);
             node.commit(now);
         }
+    }
+
+    @Test
+    @KnownBug("rewound-shard-names-no-gap")
+    void aShardWhoseCopiesAllGoBackNamesAGapThoughNoOtherRemembersIt() {
+        report(100);
+        Map<Integer, Long> noted = node.history.workersTimes();
+        node.history.consult(shard -> noted.getOrDefault(shard, Long.MAX_VALUE), CopiedObservations.NONE);
+        var old = List.copyOf(node.shards.getFirst().log);
+        long firstLost = now;
+        report(100);
+        long lastLost = now - 1_000;
+
+        node.shards.set(0, node.new Shard(0));
+        node.shards.getFirst().log.addAll(old);
+        node.shards.getFirst().replay();
+        report(100);
+
+        assertThat(readAll().gaps()).anyMatch(gap -> gap.encloses(new Period(firstLost, lastLost)));
     }
 
     /** One observation a second on each shard, whose segments last a minute. */

@@ -3,6 +3,8 @@ package harborwatch.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.SearchText.Match;
+import harborwatch.testing.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +14,13 @@ class SearchTextTest {
     @ValueSource(strings = {"MMSI 240000327", "240 000 327", "mmsi: 240\u00a0000  327", "MMSI240000327", " 240000327"})
     void anMmsiIsReadAsPeopleWriteIt(String typed) {
         assertThat(new SearchText(typed).asIdentities()).contains("mmsi:240000327");
+    }
+
+    @Test
+    @KnownBug("search-heeds-punctuation")
+    void aNameIsFoundWithoutItsPunctuation() {
+        assertThat(new SearchText("st maria").match(new Name("mmsi:240000327", "ST. MARÍA-2", null)))
+                .isNotEqualTo(Match.NONE);
     }
 
     @ParameterizedTest

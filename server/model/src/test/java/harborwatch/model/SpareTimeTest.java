@@ -1,16 +1,16 @@
 package harborwatch.model;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.ExecutorService;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SpareTimeTest {
@@ -34,7 +34,8 @@ class SpareTimeTest {
                 IntStream.range(0, 3_000).forEach(_ -> pool.execute(isFree::join));
                 CompletableFuture<Integer> read = SpareTime.beginWithin(1, pool, reads::incrementAndGet);
 
-                assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(RejectedExecutionException.class);
+                assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES))
+                        .hasCauseInstanceOf(RejectedExecutionException.class);
             } finally {
                 isFree.complete(null);
             }

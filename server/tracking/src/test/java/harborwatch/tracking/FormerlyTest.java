@@ -7,6 +7,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -92,6 +93,25 @@ class FormerlyTest {
         assertThat(desk.liveRows())
                 .hasSize(4)
                 .allMatch(row -> desk.picture.rows().formerly(row) == null);
+    }
+
+    /** An officer's note stays on the old id, so the console finds it only while the ship has that id or names it. */
+    @Test
+    @KnownBug("notes-are-lost-with-formerly")
+    void sevenMinutesAfterAnOutageAShipAtAnchorStillLeadsToItsOldId() {
+        IntConsumer traffic = second -> {
+            for (int ship = 0; ship < 4; ship++) {
+                plot(second, 0, 180 * ship);
+            }
+        };
+        desk.play(0, 60, traffic);
+        String before = TrackRows.idText(desk.picture.rows().id(rowNear(0, 0)));
+
+        desk.failOver(100_000);
+        desk.play(160, 580, traffic);
+
+        TrackRows rows = desk.picture.rows();
+        assertThat(before).isIn(TrackRows.idText(rows.id(rowNear(0, 0))), rows.formerly(rowNear(0, 0)));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,12 @@ class PlainTrafficTest {
         assertThat(desk.missM(desk.liveRows().getFirst(), speedMps * 4 * periodS, 0))
                 .isLessThan(10);
         desk.assertAllApplied();
+    }
+
+    @Test
+    @KnownBug("wild-fix-moves-anchored-ship")
+    void norDoesOneThatIsOnly500MetresFromAShipAtAnchor() {
+        oneWildFixNeitherMovesNorDoublesATrack(180, 0, 500);
     }
 
     @Test

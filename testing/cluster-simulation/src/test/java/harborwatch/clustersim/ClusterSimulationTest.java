@@ -1,10 +1,10 @@
 package harborwatch.clustersim;
 
-import harborwatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.clustersim.RewoundShard.Hardship;
 import harborwatch.stream.commit.Summary;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -114,7 +114,8 @@ class ClusterSimulationTest {
     @KnownBug("queue-after-a-fault-is-called-overload")
     void aSmallCoastIsNeverToldOfAnOverload() {
         assertThat(LongStream.range(7, 47)
-                        .mapToObj(seed -> run(seed, _ -> new SimulatedCluster(seed, 3, 3, 800).run()).brokenPromise())
+                        .mapToObj(seed -> run(seed, _ -> new SimulatedCluster(seed, 3, 3, 800).run())
+                                .brokenPromise())
                         .filter(broken -> broken.contains("was OVERLOAD"))
                         .findFirst())
                 .isEmpty();

@@ -3,12 +3,14 @@ package harborwatch.clustersim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.stream.commit.Cargo;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +45,23 @@ class LostMajorityTest {
                 .hasSize(6)
                 .allSatisfy((shard, sequence) ->
                         assertThat(stream.sequenceIn(shard)).isGreaterThanOrEqualTo(sequence));
+    }
+
+    @Test
+    @KnownBug("h4-shard-needs-its-own-majority")
+    void newReportsAreSavedEverywhereWhileSevenNodesOfTenAreUp() {
+        var cluster = new SimulatedCluster(1, 10, 6, 60);
+        cluster.hosts.forEach(Host::start);
+        cluster.scheduler.runFor(3_000);
+        List<Integer> replicas = cluster.replicasOf(0);
+        Stream.of(0, 2, 4).forEach(place -> cluster.host(replicas.get(place)).kill());
+        cluster.scheduler.runFor(10_000);
+        var sent = Set.copyOf(cluster.sensors.sentAtMs().keySet());
+        cluster.scheduler.runFor(10_000);
+
+        // A few are rightly refused for their dates. With two nodes down, this passes.
+        assertThat(sent.stream().filter(cluster.record.applied::contains).count())
+                .isGreaterThan(sent.size() * 95L / 100);
     }
 
     /** No other shard has both the first and the last of these replicas, so all others keep their majorities. */

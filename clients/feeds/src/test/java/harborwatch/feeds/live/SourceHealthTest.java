@@ -2,6 +2,7 @@ package harborwatch.feeds.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class SourceHealthTest {
@@ -18,6 +19,34 @@ final class SourceHealthTest {
         hearAfter(100_000);
         nowMs += 200_000;
         assertThat(port.state()).doesNotContainKey("fault");
+    }
+
+    @Test
+    @KnownBug("source-learns-its-outages")
+    void aBusySourceIsCalledSilentAsSoonInItsThirdOutageAsInItsFirst() {
+        for (int outage = 1; outage <= 3; outage++) {
+            for (int second = 0; second < 300; second++) {
+                hearAfter(1_000);
+            }
+            nowMs += 31_000;
+            assertThat(port.state()).as("outage %d", outage).containsEntry("fault", "silent");
+            nowMs += 300_000;
+        }
+    }
+
+    @Test
+    @KnownBug("source-with-no-ships-is-called-well")
+    void oneThatStopsReportingShipsIsFlaggedThoughItGoesOnWithItsOwnPosition() {
+        for (int second = 0; second < 300; second++) {
+            hearAfter(1_000);
+        }
+        for (int second = 0; second < 300; second++) {
+            nowMs += 1_000;
+            port.onBytes();
+            port.onSoundMessage();
+        }
+
+        assertThat(port.state()).containsKey("fault");
     }
 
     @Test

@@ -9,7 +9,11 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
+import harborwatch.testing.KnownBug;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,20 @@ final class ReadinessTest {
         assertThat(ClusterStatus.whyNotReady(oneNode(true))).isEmpty();
         assertThat(ClusterStatus.whyNotReady(oneNode(false)))
                 .hasValue("shard 0 has no room on its disks; node 1 is waiting: its disk is nearly full");
+    }
+
+    /** Such a node still saves distress, and a Service never falls back on pods that fail their probe. */
+    @Test
+    @KnownBug("service-drops-every-pod")
+    void theKubernetesServiceKeepsAPodWhoseDiskIsNearlyFull() throws IOException {
+        String manifest = Files.readString(Path.of("../../packaging/statefulset.yaml"));
+        boolean failsItsProbe = manifest.contains("path: /readyz,")
+                && ClusterStatus.whyNotReady(oneNode(false)).isPresent();
+        String service = manifest.substring(manifest.indexOf("name: harbor-watch-node"));
+
+        assertThat(failsItsProbe && !service.contains("publishNotReadyAddresses: true"))
+                .as("is dropped")
+                .isFalse();
     }
 
     private static Cluster oneNode(boolean hasRoom) {

@@ -17,6 +17,7 @@ import harborwatch.model.alert.Cause;
 import harborwatch.model.alert.Priority;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
+import harborwatch.testing.KnownBug;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -89,6 +90,20 @@ class CasualtyRecordsTest {
                         held.stream().flatMap(seq -> List.of(seq, seq).stream()).toList());
         assertThat(expired(LongSet.of(9), Identity.NONE)).isEmpty();
         assertThat(disks.on(2).all()).hasSizeLessThan(20);
+    }
+
+    @Test
+    @KnownBug("casualtys-neighbours-expire")
+    void soDoThoseOfTheShipThatRanItDown() {
+        Alert call = callOn(7, "dsc");
+        var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
+        for (int minute = 0; minute < 120; minute++, now += MINUTE) {
+            report("radar", minute, 7, false);
+            report("radar", 1_000 + minute, 9, false);
+            on(1).copy(List.of(call), true, source, now, REACH);
+        }
+
+        assertThat(expired(LongSet.of(9), Identity.NONE)).hasSameSizeAs(expired(LongSet.of(7), Identity.NONE));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.AwakeTime;
 import harborwatch.stream.gateway.SenderQueues.Turn;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,6 +81,17 @@ class SenderQueuesTest {
             after(() -> pass.onAnswer(share), answerMs);
             pass(readMs);
         }
+    }
+
+    @Test
+    @KnownBug("window-is-no-bound")
+    void untilTheWorkersAnswerAFloodGetsNoMoreThanItsWindow() {
+        answerMs = 2_500;
+        Sender flood = sender(1_000);
+
+        run(2_400);
+
+        assertThat(flood.read * BODY_BYTES).isLessThanOrEqualTo(FIXED_BYTES + BODY_BYTES);
     }
 
     @Test

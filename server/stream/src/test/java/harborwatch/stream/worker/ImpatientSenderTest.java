@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Observations;
 import harborwatch.stream.worker.LoadRig.Feed;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,15 @@ class ImpatientSenderTest {
         assertThat(rig.saved()).isGreaterThan(85_000);
         assertThat(live.refused()).isZero();
         assertThat(flush.refusedUnheard + flush.savedLate).isLessThan(rig.saved() / 100);
+    }
+
+    /** Only some seeds show it, and any change shifts which. */
+    @Test
+    @KnownBug("overload-bounds-hold-for-most-seeds")
+    void norDoesItWithAnyOtherSeed() {
+        for (long seed = 11; seed <= 60; seed++) {
+            aFlushThatIsTooLargeLeavesFewReportsInDoubtAndCostsNoLiveOne(seed, 1.5, 20_000);
+        }
     }
 
     @Test

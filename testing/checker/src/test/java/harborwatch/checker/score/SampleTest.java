@@ -1,10 +1,8 @@
 package harborwatch.checker.score;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import harborwatch.checker.score.Sample.Shown;
 import harborwatch.model.Kind;
 import harborwatch.simulator.world.Grid;
@@ -12,7 +10,9 @@ import harborwatch.simulator.world.Plane.Point;
 import harborwatch.simulator.world.Truth;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,0 +1,10 @@
+# Behind the example for nginx, a third or more of calls get 503 while one node is cut off
+
+- State: open
+- Kind: stalls
+- Found by: an independent test of the shipped deployments
+- Test: `ContainerTest.nginxPassesOverANodeThatIsCutOff`
+
+One node of three was cut off from its peers, but not from nginx. Of twelve calls of distress, four to six got 503, and so did two or three of six commands. That lasts as long as the cut. A feed tries again, and loses nothing.
+
+nginx asks no `/readyz`, and by default a 503 neither moves a request nor counts against its node. `http_503` in `proxy_next_upstream` mends the commands. The calls also need `non_idempotent`, with which nginx could repeat a post that is not safe to repeat.
