@@ -253,7 +253,7 @@ final class HttpFront implements AutoCloseable {
                 new FeedEndpoints(
                         feeds, cluster.peers(), nodeIds, () -> cluster.upgrade().level(), metrics),
                 new CorrectionEndpoint(
-                        data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order), notes::bequeath),
+                        data.picture(), order -> data.router().submit(Submit.UNKNOWN_SENDER, order), notes),
                 new AlertEndpoints(data.alerts(), oldAlerts, desk, data.names(), clock),
                 new WebhookEndpoints(cluster.controller(), clock),
                 new ZoneEndpoints(cluster.controller(), data.rules(), desk),

@@ -37,6 +37,7 @@ public record NoteEndpoints(
         Registry registry, LongFunction<CompletableFuture<Optional<Trail>>> trails, InstantSource clock)
         implements Endpoints {
     private static final int MOST = 500;
+    private static final int MOST_MERGES = 10;
     private static final int LONGEST_S = 30 * Note.USUAL_S;
 
     @Override
@@ -70,13 +71,22 @@ public record NoteEndpoints(
                     .filter(note -> !note.isPartOf(trail))
                     .map(Note::track)
                     .distinct()
-                    .collect(Collectors.toMap(id -> id, id -> trails.apply(TrackRows.parseId(id))));
+                    .collect(Collectors.toMap(id -> id, id -> survivorOf(TrackRows.parseId(id), MOST_MERGES)));
             return CompletableFuture.allOf(others.values().toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> found.stream()
                             .filter(note -> !others.containsKey(note.track())
                                     || passesOn(note, others.get(note.track()).join(), trail))
                             .toList());
         });
+    }
+
+    /** The trail that a track goes on in. */
+    private CompletableFuture<Optional<Trail>> survivorOf(long track, int merges) {
+        return trails.apply(track)
+                .thenCompose(trail -> trail.map(found -> found.track().last())
+                        .filter(last -> last.status(0) == Status.MERGED && merges > 0)
+                        .map(last -> survivorOf(last.mergedInto(0), merges - 1))
+                        .orElseGet(() -> CompletableFuture.completedFuture(trail)));
     }
 
     private static Note shown(Note note) {
@@ -92,11 +102,26 @@ public record NoteEndpoints(
                 null);
     }
 
-    /** Whether a note goes from its own track to another with its identity. A supervisor's word must be known to have stood. */
+    /** Whether a note goes from its own track to another with its identity. It does not if a supervisor has taken that back. */
     private static boolean passesOn(Note note, Optional<Trail> own, Trail trail) {
         return own.filter(other -> isLiveNamesake(other, trail)).isEmpty()
-                && (note.identityCorrected() == null
-                        || own.map(Note::identityOf).equals(Optional.ofNullable(note.identity())));
+                && own.filter(other -> isTakenBack(note, other)).isEmpty();
+    }
+
+    private static boolean isTakenBack(Note note, Trail own) {
+        return note.identityCorrected() != null && !Objects.equals(note.identity(), Note.identityOf(own));
+    }
+
+    /** After a track's identity has been corrected. Its notes outlast its trail, which alone shows that. */
+    public CompletableFuture<Void> dropFormerIdentity(long track) {
+        List<Note> current = current();
+        return current.stream().allMatch(note -> note.identityCorrected() == null)
+                ? CompletableFuture.allOf()
+                : trails.apply(track)
+                        .thenCompose(trail -> rewrite(trail.stream()
+                                .flatMap(own ->
+                                        current.stream().filter(note -> note.isPartOf(own) && isTakenBack(note, own)))
+                                .map(Note::withoutIdentity)));
     }
 
     /** Far shards do not flag namesakes. A restore leaves old trails live, but those end before the new ones begin. */
@@ -121,10 +146,14 @@ public record NoteEndpoints(
     }
 
     private CompletableFuture<Void> saveHeir(List<Note> notes, String removed, String heir) {
-        Map<String, String> rows = notes.stream()
+        return rewrite(notes.stream()
                 .filter(note -> note.heir() == null
                         || (note.track().equals(removed) && !note.heir().equals(heir)))
-                .collect(Collectors.toMap(Note::note, note -> Json.MAPPER.writeValueAsString(note.on(removed, heir))));
+                .map(note -> note.on(removed, heir)));
+    }
+
+    private CompletableFuture<Void> rewrite(Stream<Note> notes) {
+        Map<String, String> rows = notes.collect(Collectors.toMap(Note::note, Json.MAPPER::writeValueAsString));
         List<Expected> unchanged = rows.keySet().stream()
                 .map(id ->
                         new Expected(Note.TABLE, id, registry.table(Note.TABLE).getOrDefault(id, "")))

@@ -1,5 +1,6 @@
 package harborwatch.api.picture;
 
+import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
 import harborwatch.api.http.Params;
@@ -42,18 +43,14 @@ public final class CorrectionEndpoint implements Endpoints {
     private static final long BEQUEST_MS = 2_000;
     private static final int MOST_NAME_POINTS = 48;
 
-    /** Is told which suppressed track has the reports of one that was merged or ended. */
-    public interface Heirs {
-        CompletableFuture<Void> bequeath(long removed, long heir);
-    }
-
     private final Picture picture;
-    private final Heirs heirs;
+    private final NoteEndpoints notes;
     private final Function<Observations, CompletableFuture<Outcome>> save;
     private final SecureRandom random = new SecureRandom();
 
-    public CorrectionEndpoint(Picture picture, Function<Observations, CompletableFuture<Outcome>> save, Heirs heirs) {
-        this.heirs = heirs;
+    public CorrectionEndpoint(
+            Picture picture, Function<Observations, CompletableFuture<Outcome>> save, NoteEndpoints notes) {
+        this.notes = notes;
         this.picture = picture;
         this.save = save;
     }
@@ -94,15 +91,28 @@ public final class CorrectionEndpoint implements Endpoints {
 
     /** A correction must work while the controller is away, so this is tried both after it and before its undoing. */
     private CompletableFuture<Void> bequeath(long id) {
-        return picture.fate(id)
-                .thenCompose(fate -> fate.suppressed().size() == 0
-                        ? CompletableFuture.allOf()
-                        : heirs.bequeath(id, fate.suppressed().rows().id(0)))
-                .orTimeout(BEQUEST_MS, TimeUnit.MILLISECONDS)
-                .exceptionally(failure -> {
-                    LOG.warn("notes-left-behind track={} cause=\"{}\"", TrackRows.idText(id), failure.toString());
-                    return null;
-                });
+        return triedFor(
+                id,
+                picture.fate(id)
+                        .thenCompose(fate -> fate.suppressed().size() == 0
+                                ? CompletableFuture.allOf()
+                                : notes.bequeath(id, fate.suppressed().rows().id(0))));
+    }
+
+    private CompletableFuture<Void> tellNotes(Correction correction) {
+        long id = correction.track().id();
+        return switch (correction.action()) {
+            case MERGE, END -> bequeath(id);
+            case IDENTIFY, RESET_IDENTITY -> triedFor(id, notes.dropFormerIdentity(id));
+            case UNDO -> CompletableFuture.allOf();
+        };
+    }
+
+    private static CompletableFuture<Void> triedFor(long id, CompletableFuture<Void> change) {
+        return change.orTimeout(BEQUEST_MS, TimeUnit.MILLISECONDS).exceptionally(failure -> {
+            LOG.warn("notes-left-behind track={} cause=\"{}\"", TrackRows.idText(id), failure.toString());
+            return null;
+        });
     }
 
     /** It would have to move to the other track's reports, and take its alarm along. */
@@ -138,7 +148,7 @@ public final class CorrectionEndpoint implements Endpoints {
             }
             LOG.info("track-corrected token={} order={}", caller.id(), order.identityText[0]);
             return awaitEffect(correction, CHECKS)
-                    .thenCompose(_ -> removes ? bequeath(correction.track().id()) : CompletableFuture.allOf())
+                    .thenCompose(_ -> tellNotes(correction))
                     .thenApply(_ -> Map.of("sensor", order.sensor[0], "seq", order.seq[0], "time", order.time[0]));
         });
     }

@@ -10,12 +10,16 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.services.Json;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.notes.Note;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,22 +44,43 @@ final class NamesakesNotesTest {
         assertThat(notes.notesOn(trail(8, Status.LIVE, 100, 200), all).join()).hasSize(shown);
     }
 
-    /** The boat is unknown once her history has expired. */
+    /** Track 7 has the note. It may have been merged into 9, and the history of both may have expired. */
     @ParameterizedTest
-    @CsvSource({"taken back,0", "unknown,0", "ended as the ship,1"})
-    void oneWrittenUnderASupervisorsIdentityFollowsItOnlyIfThatHasStood(String fate, int shown) {
-        Trail boat = trail(7, Status.ENDED, 0, 50);
-        if (fate.equals("taken back")) {
+    @CsvSource({
+        "true,false,false",
+        "true,true,false",
+        "true,true,true",
+        "true,false,true",
+        "false,true,false",
+        "false,false,true"
+    })
+    void oneWrittenUnderASupervisorsIdentityFollowsItOnlyIfThatHasStood(
+            boolean isTakenBack, boolean isMerged, boolean isExpired) {
+        var known = new HashMap<>(Map.of(7L, trail(7, isMerged ? Status.MERGED : Status.ENDED, 0, 40)));
+        Trail boat = Objects.requireNonNull(known.get(7L));
+        if (isMerged) {
+            boat.track().last().setMergedInto(0, 9);
+            boat = new Trail(trail(9, Status.ENDED, 0, 50).track(), List.of(7L), 0, false);
+            known.put(9L, boat);
+        }
+        if (isTakenBack) {
             boat.track().last().setIdentity(0, Identity.NONE, null);
         }
+        var node = new FakeNode();
+        var note = new Note("id", "7", SHIP, "Ada", 10, Long.MAX_VALUE, "no lights", null, true);
+        node.tables.put(Note.TABLE, Map.of("id", Json.MAPPER.writeValueAsString(note)));
         var notes = new NoteEndpoints(
-                new FakeNode(),
-                _ -> CompletableFuture.completedFuture(Optional.of(boat).filter(_ -> !fate.equals("unknown"))),
+                node,
+                id -> CompletableFuture.completedFuture(Optional.ofNullable(known.get(id))),
                 InstantSource.system());
-        List<Note> all = List.of(new Note("id", "7", SHIP, "Ada", 10, Long.MAX_VALUE, "no lights", null, true));
+        if (isExpired) {
+            notes.dropFormerIdentity(boat.track().id()).join();
+            known.clear();
+        }
+        List<Note> all = NoteEndpoints.allIn(node).toList();
 
         assertThat(notes.notesOn(boat, all).join()).hasSize(1);
-        assertThat(notes.notesOn(trail(8, Status.LIVE, 100, 200), all).join()).hasSize(shown);
+        assertThat(notes.notesOn(trail(8, Status.LIVE, 100, 200), all).join()).hasSize(isTakenBack ? 0 : 1);
     }
 
     @Test

@@ -46,6 +46,10 @@ public record Note(
         return new Note(note, id, identity, by, time, until, text, next, identityCorrected);
     }
 
+    public Note withoutIdentity() {
+        return new Note(note, track, null, by, time, until, text, heir, null);
+    }
+
     Note endedBy(long timeMs) {
         return new Note(note, track, identity, by, time, Math.min(until, timeMs), text, heir, identityCorrected);
     }
