@@ -73,8 +73,9 @@ public final class Foresight {
         boolean mayBeAShips = plot.isLate()
                 || (clock.areScansMissing()
                         && plot.errorM <= Report.ROUGH_M
-                        && track.unbrokenScans < 2
-                        && (!isOnCourse || contest.hadRivals()));
+                        && (isOnCourse
+                                ? contest.hadRivals() && track.unbrokenScans < 2
+                                : track.unbrokenScans < UNBROKEN_SCANS));
         if ((plot.timeMs - track.timeMs >= SAME_MOMENT_MS || isRepeat) && !(isBorneOut && mayBeAShips)) {
             track.foresight = Math.clamp(track.foresight + (isBorneOut ? PER_PLOT : -PER_PLOT), 0, MOST);
         }
