@@ -31,12 +31,14 @@ These are the failures in 100 seeds of `BoatsInMasksTest`, with plots good to 10
 | A car takes a person overboard | 82 and 92 | 0 | 0 |
 | Six boats in a gap of 45 to 400 s | 100 | 0 to 3 | 0 to 2, mostly a turbine that is shown |
 | She turns along a road at 8 m/s, 50 and 30 m off | 13 and 32 | 0 and 4 | 0 to 1 |
-| She calls at a turbine, and leaves | 100 | 78 to 85 | 2 to 4 |
+| She calls at a turbine, and leaves | 100 | 78 to 85 | 0 |
 
 ## What failed
 
 - **Being shown spread like an infection.** At first any shown track could pass it on. Clutter that ended beside a road showed its lamp posts, and those showed cars.
-  A road that was masked while its cars were shown never emptied. Now a track that vanishes in plain sight must have had good plots for ten seconds, and what is only perhaps a boat passes nothing on, except through a gap or at a berth.
+  A road that was masked while its cars were shown never emptied. Now a track that vanishes in plain sight must have had good plots for ten seconds, and a slow one that is only perhaps a boat passes that on at most three times in a row.
+- **Looking for her for only 25 s** lost every boat that changed her speed or course in a shadow of 30 s, which an independent test showed at once. The search now lasts five minutes, or until a track is found.
+  That let a car that had left a road show the next one 3 km away, so a fast track is looked for only for a minute, and not if it has gone about.
 - **Weighing the candidates of a boat that has manoeuvred** was dropped unbuilt. By `Voyage`, a car at her old speed is a thousand times likelier than her stopping, so she would be hidden.
 - **A filter's own velocity** showed six cars in ten minutes beside a boat that never came near. `Exchanges` uses legs of 8 s along the trail, and never extends a trail backwards.
 - **Giving her id to the new track, and hiding the old,** would keep the screen clean. But a wrong guess would hide her, so both are shown.

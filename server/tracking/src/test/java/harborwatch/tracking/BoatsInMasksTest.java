@@ -3,11 +3,11 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
 import harborwatch.tracking.geometry.Offset;
 import harborwatch.tracking.geometry.Position;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -26,6 +26,7 @@ final class BoatsInMasksTest {
     private static final int LAT_E7 = 391_000_000;
     private static final int LON_E7 = 232_000_000;
     private static final int EDGE_E7 = LON_E7 + 46_300;
+    private static final String SHIP = "mmsi:240000001";
     private static final double ROAD_M = 1_500;
 
     private int seeds = 10;
@@ -86,6 +87,47 @@ final class BoatsInMasksTest {
 
     private static double boatNorthM(int boat, int second) {
         return 1_500 * boat + (boat < 4 ? 0 : 2.0 * Math.max(0, second - 80));
+    }
+
+    /** Her radar goes on reporting a turbine, and misses her twice for a while. She changes her speed and course in the first. */
+    @ParameterizedTest
+    @CsvSource({"5,30,2,90", "5,30,0,0", "5,30,5,45", "5,45,5,0", "5,120,3,270", "15,12,15,0", "5,240,0,0"})
+    void aBoatThatComesOutOfAShadowIsShown(double speedMps, int gapS, double laterMps, double courseDeg) {
+        assertForEachSeed(seed -> {
+            maskFarm();
+            double eastMps = laterMps * Math.sin(Math.toRadians(courseDeg));
+            double northMps = laterMps * Math.cos(Math.toRadians(courseDeg));
+            int endS = 280 + gapS;
+            desk.play(0, endS, second -> {
+                takeOverIf(seed % 2 == 1 && second == 100 + gapS / 2);
+                boolean isSeen = second < 100 || (second >= 100 + gapS && (second < endS - 120 || second >= endS - 60));
+                int laterS = Math.max(0, second - 105);
+                if (second % 2 == 0) {
+                    plot("radar", 1, 900, -900);
+                    plot(
+                            "radar",
+                            isSeen ? 0.9 : 0,
+                            speedMps * (second - laterS - 30) + eastMps * laterS,
+                            northMps * laterS);
+                }
+            });
+            return isShown(75 * speedMps + eastMps * (endS - 107), northMps * (endS - 107)) && !isShown(900, -900);
+        });
+    }
+
+    @Test
+    void twoBoatsThatHaveGivenOnePlotAreBothShownAsTheyPart() {
+        assertForEachSeed(_ -> {
+            maskFarm();
+            desk.play(0, 560, second -> {
+                double apartM = Math.clamp(2.0 * (Math.abs(second - 280) - 200), 0, 150);
+                if (second % 2 == 0) {
+                    plot("radar", 0.9, 5 * (second - 30), 0);
+                    plot("radar", apartM < 25 ? 0 : 0.9, 5 * (second - 30), apartM);
+                }
+            });
+            return isShown(5 * 528, 0) && isShown(5 * 528, 150);
+        });
     }
 
     @ParameterizedTest
@@ -158,6 +200,32 @@ final class BoatsInMasksTest {
         });
     }
 
+    /** She gives no echo. One that is in distress falls silent after three fixes. */
+    @ParameterizedTest
+    @CsvSource({"30,true,false", "60,true,false", "30,false,false", "30,true,true", "30,false,true"})
+    void noCarDrawsAShipAtRestAlongTheRoad(double offM, boolean isMasked, boolean isInDistress) {
+        assertForEachSeed(seed -> {
+            if (isMasked) {
+                maskRoad();
+            }
+            desk.play(0, 330, second -> {
+                if (second % 2 == 0) {
+                    cars(second);
+                }
+                int sinceS = second - 40 - seed % 10;
+                if (isInDistress ? sinceS >= 0 && sinceS <= 20 && sinceS % 10 == 0 : sinceS % 180 == 0) {
+                    desk.fix("ais", SHIP, 0, -offM, 0, 0);
+                    desk.stateError(10);
+                    desk.signal(isInDistress ? Emergency.DISTRESS : Emergency.NONE);
+                }
+            });
+            List<Integer> named = shownRows().stream()
+                    .filter(row -> desk.picture.rows().identity(row) == Identity.keyOf(SHIP))
+                    .toList();
+            return named.size() == 1 && desk.missM(named.getFirst(), 0, -offM) < 60;
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRoadThatIsMaskedWhileItsCarsAreShownShowsEverFewer(boolean hasOutage) {
@@ -185,21 +253,24 @@ final class BoatsInMasksTest {
 
     @KnownBug("mask-misjudges-a-track-in-a-crowd")
     @Test
-    void notOneBoatInTwoHundredIsLostAtATurbine() {
-        seeds = 200;
-        aBoatThatCallsAtATurbineIsShownAsSheLeaves(15);
+    void notOneBoatInAThousandIsLostToACar() {
+        seeds = 1_000;
+        aBoatThatClosesAMaskedRoadAndRunsAlongItStaysOnTheScreen(11, 30);
+    }
+
+    @KnownBug("car-with-no-track-draws-a-resting-ship")
+    @Test
+    void notOneShipInAThousandIsDrawnAlong() {
+        seeds = 1_000;
+        noCarDrawsAShipAtRestAlongTheRoad(10, false, false);
     }
 
     private void assertForEachSeed(IntPredicate holds) {
-        var failed = new ArrayList<Integer>();
         for (int seed = 0; seed < seeds; seed++) {
             desk = new Desk(LAT_E7, LON_E7, 2, (_, lonE7) -> lonE7 < EDGE_E7 ? 0 : 1);
             random = new Random(seed * 7_919L);
-            if (!holds.test(seed)) {
-                failed.add(seed);
-            }
+            assertThat(holds.test(seed)).as("seed %d", seed).isTrue();
         }
-        assertThat(failed).as("%d seeds that fail", failed.size()).isEmpty();
     }
 
     private void maskFarm() {

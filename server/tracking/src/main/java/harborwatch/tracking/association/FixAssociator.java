@@ -313,6 +313,12 @@ public final class FixAssociator {
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
     }
 
+    private static boolean passesBy(Track track, Report fix) {
+        return fix.hasVelocity()
+                && fix.speedMps < Tuning.AT_REST_MPS
+                && Identities.isPassing(track, fix.position.latE7, fix.position.lonE7);
+    }
+
     /** Rough plots that have proven nothing would only put a sharp fix in doubt. */
     private static boolean isRoughStray(Track track, Report fix) {
         return !track.wasEverLive
@@ -374,6 +380,7 @@ public final class FixAssociator {
                     || Identities.excludes(track, fix)
                     || (track.transponder.isParted && isOffItsEcho(track, fix))
                     || isRoughStray(track, fix)
+                    || passesBy(track, fix)
                     || Encounters.mayHaveLaunched(track, fix.kind, tracks)
                     || (bestSoFar != null && Encounters.wereApart(bestSoFar, track))
                     || mayBeBystander(track, fix)) {

@@ -73,14 +73,15 @@ public final class Masks {
         masking.clearUntilMs = plot.timeMs
                 + (plot.sensor.rhythm.isRegular() ? (long) (RUN_SCANS * plot.sensor.rhythm.periodMs()) : RUN_MS);
         if (masking.clearPlots >= PLOTS_TO_CLEAR && masking.clearEvidence >= Score.TO_SHOW) {
-            raise(track, Standing.CLEAR);
+            raise(track, Standing.CLEAR, 0);
         }
     }
 
     /** Lets one of our tracks further onto the screen. */
-    public void raise(Track track, Standing standing) {
+    public void raise(Track track, Standing standing, int guesses) {
         if (track.masking != null && standing.compareTo(track.maskStanding()) > 0) {
             track.masking.standing = standing;
+            track.masking.guesses = Math.min(guesses, Masking.MOST_GUESSES);
             track.isUnconfirmed |= standing == Standing.UNSURE && track.isLive();
             changes.touch(track);
             ghosts.announce(track);

@@ -60,7 +60,10 @@ public final class Exchanges {
                     && track.isMasked()
                     && track.hits >= Tuning.CONVERGED_HITS
                     && hasTakenOverABoat(track)) {
-                edges.masks.raise(track, Masking.Standing.UNSURE);
+                edges.masks.raise(
+                        track,
+                        Masking.Standing.UNSURE,
+                        track.speedMps() < MissingBoats.SLOW_MPS ? 1 : Masking.MOST_GUESSES);
             }
         }
         due.clear();
@@ -87,6 +90,8 @@ public final class Exchanges {
                             && hasLeft(masked, shown, thenMs)) {
                         return true;
                     }
+                } else if (isNew && wasSureAt(shown, thenMs) && hasPartedFrom(masked, shown, now, after)) {
+                    return true;
                 } else if (wasSureAt(shown, thenMs)
                         && (shown.isOverdue(tracks.clock.awakeMs() - LEG_MS)
                                 ? hasSpeedOf(now, before)
@@ -128,6 +133,11 @@ public final class Exchanges {
         return MadeGood.ofFilter(berth).mayBecome(run)
                 && nearestM < LEFT_M
                 && Gaps.metres(masked, berth) > nearestM + LEFT_M;
+    }
+
+    /** Two boats in close company give one plot, and come to have one track. */
+    private boolean hasPartedFrom(Track masked, Track shown, MadeGood its, MadeGood hers) {
+        return hasSpeedOf(its, hers) && hers.mayBecome(its) && gapM(masked, shown, masked.birthMs) < MET_M;
     }
 
     /** True if the one has kept more of a boat's old velocity than the other. She may have turned as the tracks changed places. */

@@ -13,6 +13,7 @@ import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.MadeGood;
+import harborwatch.tracking.track.Masking;
 import harborwatch.tracking.track.Masking.Standing;
 import harborwatch.tracking.track.Track;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -30,8 +31,8 @@ public final class MissingBoats {
     private static final long ROUND_MS = 2_000;
     /** A boat has a new track by the time that her water has been watched for so long. */
     private static final long FOUND_WITHIN_MS = 25_000;
-    /** One that holds her course may also come out of a shadow later. */
-    private static final long KEPT_MS = 180_000;
+    /** She may also come out of a shadow later. */
+    private static final long KEPT_MS = 300_000;
 
     private static final long KEPT_UNWATCHED_MS = 1_800_000;
     /** A track that has held her course is proven by now, and spares the others. */
@@ -45,7 +46,17 @@ public final class MissingBoats {
     private static final double REAL_EVIDENCE = 3;
     private static final double ALONGSIDE_M = 60;
     private static final double MARGIN_M = 60;
-    private static final double BERTHING_MPS = 8;
+    static final double SLOW_MPS = 8;
+    private static final double FASTER_MPS = 3;
+    /** At speed, she is through a shadow by then, and her reach would hold a whole road. */
+    private static final long FAST_UNSEEN_MS = 60_000;
+    /** As in a turn of 130 degrees. */
+    private static final double ABOUT_SHARE = 0.9;
+    /** Clutter seldom keeps a track so long. */
+    private static final long LONG_KNOWN_MS = 30_000;
+    /** An older track has been judged already, perhaps by an earlier worker. A neighbour that was down tells of its boats late. */
+    private static final long NEW_MS = 45_000;
+
     private static final int WORK_OF_A_PAIR = 30;
 
     private final Tracks tracks;
@@ -65,6 +76,9 @@ public final class MissingBoats {
         /** Since when a new track of hers could have begun. */
         long watchedAwakeMs;
 
+        /** A track that begins after this is not hers, since one that may be has been found. */
+        long searchEndsAwakeMs = Long.MAX_VALUE;
+
         /** In this round, the odds of the track that has held her course, or zero. */
         double bestOdds;
 
@@ -74,12 +88,12 @@ public final class MissingBoats {
             lastSeenMs = track.timeMs;
         }
 
-        boolean isSearchOpenAt(long awakeMs) {
+        boolean isJustLostAt(long awakeMs) {
             return awakeMs - watchedAwakeMs < FOUND_WITHIN_MS + track.overdueMs();
         }
     }
 
-    private record Newcomer(Track track, MadeGood motion) {}
+    private record Newcomer(Track track, MadeGood motion, boolean mayBeRaised) {}
 
     private record Fit(Boat boat, Track newcomer, double odds) {}
 
@@ -121,6 +135,7 @@ public final class MissingBoats {
         changes.doubtId(track);
         tracks.index.remove(track);
         Boat kept = enter(track);
+        kept.searchEndsAwakeMs = boat.searchEndsAwakeMs;
         kept.wasWatched = boat.wasWatched;
         kept.watchedAwakeMs = boat.watchedAwakeMs;
     }
@@ -183,7 +198,7 @@ public final class MissingBoats {
         }
         List<Newcomer> newcomers = newcomersSince(
                 awaited.stream().mapToLong(boat -> boat.lastSeenMs).min().orElseThrow());
-        if (newcomers.stream().anyMatch(one -> mayBeRaised(one.track))) {
+        if (newcomers.stream().anyMatch(Newcomer::mayBeRaised)) {
             tracks.meter.add((long) WORK_OF_A_PAIR * awaited.size() * newcomers.size());
             showHeirs(awaited, newcomers);
         }
@@ -193,7 +208,7 @@ public final class MissingBoats {
     /** Only time in which a sensor looked counts as a search for her. */
     private void noteBlindness(Boat boat) {
         long silentMs = Math.max(SILENT_SENSOR_MS, boat.track.overdueMs());
-        if (boat.isSearchOpenAt(clock.awakeMs())
+        if (boat.isJustLostAt(clock.awakeMs())
                 && (clock.wasLatelyOverloaded()
                         || !tracks.detections.hasSensorHeardSince(boat.track, clock.awakeMs() - silentMs))) {
             boat.wasWatched = false;
@@ -208,14 +223,15 @@ public final class MissingBoats {
                     && track.isOnScreen()
                     && !track.hasIdentity()
                     && clock.nowMs() - track.timeMs < 2 * track.overdueMs()) {
-                newcomers.add(new Newcomer(track, MadeGood.of(track)));
+                newcomers.add(new Newcomer(track, MadeGood.of(track), mayBeRaised(track)));
             }
         });
         return newcomers;
     }
 
-    private static boolean mayBeRaised(Track track) {
-        return !track.isGhost() && track.maskStanding() != Standing.CLEAR;
+    private boolean mayBeRaised(Track track) {
+        return track.maskStanding() != Standing.CLEAR
+                && (track.spanMs() < NEW_MS || edges.stopped.wasAnyAround(track, Voyage.furthestM(KEPT_MS), NEW_MS));
     }
 
     private void showHeirs(List<Boat> awaited, List<Newcomer> newcomers) {
@@ -225,10 +241,11 @@ public final class MissingBoats {
             boat.bestOdds = 0;
             MadeGood before = MadeGood.of(boat.track);
             for (Newcomer one : newcomers) {
-                if (voyage.hasHeldCourse(boat.track, before, one.track, one.motion)) {
+                if ((one.mayBeRaised || !one.track.isMasked())
+                        && voyage.hasHeldCourse(boat.track, before, one.track, one.motion)) {
                     onCourse.add(new Fit(boat, one.track, voyage.steady));
                 }
-                if (one.track.isMasked() && mayHaveTurnedInto(boat, before, one)) {
+                if (one.track.isMasked() && one.mayBeRaised && mayHaveTurnedInto(boat, before, one)) {
                     inReach.add(new Fit(boat, one.track, 0));
                 }
             }
@@ -239,53 +256,79 @@ public final class MissingBoats {
         for (Fit fit : onCourse) {
             if (fit.boat.bestOdds == 0 && taken.add(fit.newcomer)) {
                 fit.boat.bestOdds = fit.odds;
+                fit.boat.searchEndsAwakeMs =
+                        Math.min(fit.boat.searchEndsAwakeMs, clock.awakeAt(fit.newcomer.birthMs) + FOUND_WITHIN_MS);
                 show(
                         fit.newcomer,
-                        wasFoundInTime(fit.boat, fit.newcomer) ? fit.boat.track.maskStanding() : Standing.UNSURE);
+                        mayBeRaised(fit.newcomer) ? fit.boat.track.maskStanding() : Standing.HIDDEN,
+                        guessesOf(fit.boat));
             } else if (fit.odds > NEARLY_AS_LIKELY * fit.boat.bestOdds) {
-                show(fit.newcomer, Standing.UNSURE);
+                show(fit.newcomer, Standing.UNSURE, guessesOf(fit.boat) + 1);
             }
         }
-        inReach.stream().filter(fit -> fit.boat.bestOdds == 0).forEach(fit -> show(fit.newcomer, Standing.UNSURE));
-    }
-
-    private boolean wasFoundInTime(Boat boat, Track found) {
-        return boat.isSearchOpenAt(clock.awakeAt(found.birthMs));
+        inReach.stream().filter(fit -> fit.boat.bestOdds == 0).forEach(fit -> showInReach(fit.boat, fit.newcomer));
     }
 
     /** A boat that lies at a turbine or a pier gives one plot with it, and begins no track. */
     private void showHerBerth(Boat boat) {
-        if (boat.wasWatched && boat.isSearchOpenAt(clock.awakeMs()) && boat.track.speedMps() < BERTHING_MPS) {
+        if (boat.wasWatched && boat.isJustLostAt(clock.awakeMs()) && boat.track.speedMps() < SLOW_MPS) {
             for (Track berth : tracks.vicinity.of(boat.track, ALONGSIDE_M)) {
                 if (berth.isMasked()
                         && berth.wasEverLive
                         && berth.speedMps() < Motion.ANCHORED_MPS
                         && berth.timeMs - boat.lastSeenMs > LEAST_SPAN_MS + boat.track.overdueMs()
                         && Gaps.metres(boat.track, berth) < ALONGSIDE_M) {
-                    show(berth, Standing.UNSURE);
+                    show(berth, Standing.UNSURE, guessesOf(boat));
                 }
             }
         }
     }
 
-    /** What is only perhaps a boat does not pass that on in plain sight, or a mask's echoes would inherit it from each other for ever. */
+    /** Just after a gap she can have done anything. Else she has not gained much speed, and may have come out of a shadow at any time. */
     private boolean mayHaveTurnedInto(Boat boat, MadeGood before, Newcomer newcomer) {
         Track found = newcomer.track;
-        if (found.birthMs <= boat.lastSeenMs
-                || found.spanMs() < LEAST_SPAN_MS
-                || !wasFoundInTime(boat, found)
-                || boat.track.differsInNatureFrom(found)
-                || (boat.wasWatched
-                        && (boat.track.maskStanding() == Standing.UNSURE || !before.mayBecome(newcomer.motion)))) {
-            return false;
-        }
-        return Course.of(found).distanceTo(found.birthMs, boat.track.latE7, boat.track.lonE7)
-                < Voyage.reachM(boat.track, found.birthMs) + MARGIN_M;
+        long bornAwakeMs = clock.awakeAt(found.birthMs);
+        return found.birthMs > boat.lastSeenMs
+                && found.spanMs() >= LEAST_SPAN_MS
+                && bornAwakeMs < boat.searchEndsAwakeMs
+                && !boat.track.differsInNatureFrom(found)
+                && (followsAGap(boat, found) || mayHaveComeOutOfAShadow(boat, before, newcomer))
+                && Course.of(found).distanceTo(found.birthMs, boat.track.latE7, boat.track.lonE7)
+                        < Voyage.reachM(boat.track, found.birthMs) + MARGIN_M;
     }
 
-    private void show(Track newcomer, Standing standing) {
+    /** One that has gone about at speed is rather the next car from the road's end. A boat that did so soon leaves the mask. */
+    private boolean mayHaveComeOutOfAShadow(Boat boat, MadeGood before, Newcomer newcomer) {
+        MadeGood after = newcomer.motion;
+        return guessesOf(boat) < Masking.MOST_GUESSES
+                && (boat.track.spanMs() > LONG_KNOWN_MS || boat.isJustLostAt(clock.awakeAt(newcomer.track.birthMs)))
+                && (after.speedMps() < SLOW_MPS
+                        || (after.speedMps() < before.speedMps() + FASTER_MPS
+                                && newcomer.track.birthMs - boat.lastSeenMs < FAST_UNSEEN_MS
+                                && before.differsByMps(after) < ABOUT_SHARE * (before.speedMps() + after.speedMps())));
+    }
+
+    private boolean followsAGap(Boat boat, Track found) {
+        return !boat.wasWatched && boat.isJustLostAt(clock.awakeAt(found.birthMs));
+    }
+
+    private static int guessesOf(Boat boat) {
+        return boat.track.masking == null || boat.track.maskStanding() == Standing.CLEAR
+                ? 0
+                : boat.track.masking.guesses;
+    }
+
+    /** One guess is all that a car's speed allows. */
+    private void showInReach(Boat boat, Track found) {
+        boat.searchEndsAwakeMs =
+                Math.min(boat.searchEndsAwakeMs, clock.awakeAt(found.birthMs) + FOUND_WITHIN_MS + found.overdueMs());
+        int more = followsAGap(boat, found) ? 0 : found.speedMps() < SLOW_MPS ? 1 : Masking.MOST_GUESSES;
+        show(found, Standing.UNSURE, guessesOf(boat) + more);
+    }
+
+    private void show(Track newcomer, Standing standing, int guesses) {
         if (!newcomer.isGhost()) {
-            edges.masks.raise(newcomer, standing);
+            edges.masks.raise(newcomer, standing, guesses);
         }
     }
 }

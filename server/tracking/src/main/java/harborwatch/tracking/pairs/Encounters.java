@@ -61,7 +61,10 @@ public final class Encounters {
     }
 
     public static boolean wereApart(Track track, Track other) {
-        return knows(track, other) || knows(other, track);
+        return knows(track, other)
+                || knows(other, track)
+                || Identities.passesBy(track, other)
+                || Identities.passesBy(other, track);
     }
 
     private static boolean knows(Track named, Track other) {

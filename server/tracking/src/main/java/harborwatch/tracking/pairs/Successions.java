@@ -98,6 +98,9 @@ public final class Successions {
     /** A named track that scans have missed for so long that a nameless one would have ended only waits for its fixes. */
     private static boolean mayCarryOn(Track track, Track silent) {
         return Identities.mayCarryOn(track, silent)
+                && (track.hasIdentity()
+                        || !Identities.restsUnseen(silent, track.timeMs)
+                        || Identities.liesWhereFixLeads(track, silent))
                 && (track.hasIdentity() || !silent.hasIdentity() || silent.isFlying() || !Score.isHopeless(silent));
     }
 

@@ -16,6 +16,7 @@ final class MaskState implements StatePiece {
     private static final int WAS_LIVE = 4;
     private static final int LIVE = 8;
     private static final int UNCONFIRMED = 16;
+    private static final int GUESSES_SHIFT = 5;
 
     /** Zero if there is nothing to keep. */
     static int pack(Track track) {
@@ -31,7 +32,7 @@ final class MaskState implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         if (track.masking != null) {
-            out.putByte(pack(track));
+            out.putByte(pack(track) | track.masking.guesses << GUESSES_SHIFT);
         }
     }
 
@@ -39,6 +40,9 @@ final class MaskState implements StatePiece {
     public void read(Track track, ByteReader in) {
         int bits = in.remaining() > 0 ? in.getByte() : 0;
         track.masking = bits == 0 ? null : new Masking(Masking.Standing.values()[(bits & STANDING) - 1]);
+        if (track.masking != null) {
+            track.masking.guesses = bits >> GUESSES_SHIFT;
+        }
         track.wasEverLive |= (bits & WAS_LIVE) != 0;
         track.isUnconfirmed |= (bits & UNCONFIRMED) != 0;
         track.status = (bits & LIVE) != 0 ? Status.LIVE : track.status;

@@ -12,7 +12,13 @@ public final class Masking {
         CLEAR
     }
 
+    /** An unsure track that rests on so many guesses passes nothing on, or a mask's echoes would inherit from each other for ever. */
+    public static final int MOST_GUESSES = 3;
+
     public Standing standing;
+
+    /** How often in a row a lost track has been guessed to go on as another, to get to this one. */
+    public int guesses;
 
     // The latest run of plots that no mask covered. A takeover begins it again.
     public int clearPlots;
@@ -28,5 +34,12 @@ public final class Masking {
 
     public Masking(Standing standing) {
         this.standing = standing;
+    }
+
+    /** What another track, or its next id, inherits from one that was shown. */
+    public static Masking after(Track shown) {
+        var next = new Masking(shown.maskStanding());
+        next.guesses = shown.masking == null ? 0 : shown.masking.guesses;
+        return next;
     }
 }
