@@ -12,6 +12,7 @@ A call has a key: a hash of its sensor, date, kind, words, and stated identity, 
 - A resend is an equal key, and a close ends another alert only if it had all that one's keys. The close of an officer's call is also filed under its key, so every shard knows a late resend.
 - A case with an officer's call does not answer to "no identity". That one condition keeps every rule about nearness away from it.
 - `KeySearch` finds twins and named tracks by letter, as `Search` does for identities.
+- `SharedTrack` keeps an officer's alert apart from another on its track while only a guess or a correction ties them. The first version merged them, and three of five finds against it came of that.
 - `Gravity` says which call gives the words and the place.
 
 All of it is in optional sections. A case that a worker of 0.14.0 has saved loses them. Its officers' calls are then rebuilt from the alert, and its sensors' count as unknown, so no close of another alert ends it.

@@ -13,13 +13,18 @@ export interface Ring {
 
 /** A call with a track has one too if an officer gave its place, or a person fell there. The track may not be the casualty. */
 function ringsOf(alert: Alert): Ring[] {
-  const { on, track, lost, emergency, priority, lon, lat } = alert;
+  const { on, track, lost, emergency, priority, lon, lat, last_lon, last_lat } = alert;
   if (on !== 'distress' || lon === undefined || lat === undefined) return [];
   const isTracked = track !== undefined && !lost;
   if (isTracked && !officerOf(alert) && emergency !== 'man_overboard') return [];
   const words = isTracked ? 'reported here' : (alert.text?.slice(0, LONGEST_LABEL) ?? alert.name ?? alert.identity);
-  const name = `${emergency?.replaceAll('_', ' ').toUpperCase() ?? ''} ${words ?? ''}`.trim();
-  return [{ place: [lon, lat], name, isGrave: priority !== 'caution' }];
+  const ring = (place: LonLat, label = '') => ({
+    place,
+    name: `${emergency?.replaceAll('_', ' ').toUpperCase() ?? ''} ${label}`.trim(),
+    isGrave: priority !== 'caution',
+  });
+  const last = last_lon === undefined || last_lat === undefined ? [] : [ring([last_lon, last_lat], 'last seen here')];
+  return [ring([lon, lat], words), ...last];
 }
 
 const stands = ({ active, lost }: Alert) => active || lost;

@@ -96,6 +96,9 @@ export interface Alert {
   returned?: number;
   lat?: number;
   lon?: number;
+  /** Where its track ended, if the position above is one that an officer gave. */
+  last_lat?: number;
+  last_lon?: number;
   active: boolean;
   /** It has not signalled for a long time. */
   stale?: boolean;

@@ -115,6 +115,27 @@ test('a call that has gone to a ship elsewhere shows the stated place too', asyn
   expect(await listed()).toContainEqual(expect.objectContaining({ track, lat: 35 }));
 });
 
+test('when its track ends, a call keeps its ring, and gets one where the boat was last seen', async () => {
+  await desk.keepReporting({ lat: 32.04, lon: 24, err_m: 5 });
+  const read = () => desk.cluster.read<{ features: { id: string }[] }>('/v1/tracks?bbox=23.9,32,24.1,32.1');
+  await soon(async () => (await read()).features).toHaveLength(1);
+  const track = (await read()).features[0]?.id;
+  await call({ emergency: 'mentioned', track, lat: 32, lon: 24, text: 'PAN-PAN' });
+
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'end', track }));
+
+  const page = await open('32,24,13');
+  await soon(textOf(page, '.alarms')).toMatch(/track lost/i);
+  await soon(isRedAtMiddle(page)).toBe(true);
+  await visit(page, 'at=32.02,24,13');
+  await soon(isRedAtMiddle(page)).toBe(false);
+  await visit(page, 'at=32.04,24,13');
+  await soon(isRedAtMiddle(page)).toBe(true);
+
+  await desk.cluster.save('/v1/corrections', JSON.stringify({ action: 'undo', track }));
+  await soon(textOf(page, '.alarms')).not.toMatch(/track lost/i);
+});
+
 test('a silenced call sounds again for new words', async () => {
   const ship = { sensor: 'ais', identity: 'mmsi:240000604', emergency: 'distress' };
   const page = await open('34,24,13');

@@ -80,6 +80,7 @@ final class Calls {
         List<Case> related = relatedTo(call, fleet);
         Case current = related.stream()
                 .filter(one -> one.stands() && (one.track == 0 || call.track == 0 || one.track == call.track))
+                .filter(one -> mayJoin(call, one, fleet))
                 .min(Comparator.comparing((Case one) -> one.trace.match(call.caller, fleet))
                         .thenComparing(one -> !one.isActive())
                         .thenComparing(one -> one.track == 0))
@@ -153,7 +154,10 @@ final class Calls {
         if (endings.of(signal.key()).stream().anyMatch(close -> isOfOneCraft || call.mayBeFrom(close.craft()))) {
             return new Ruling(Result.OVER, null);
         }
-        Case current = ownCasesOf(call, fleet).filter(Case::stands).findFirst().orElse(null);
+        Case current = ownCasesOf(call, fleet)
+                .filter(one -> one.stands() && mayJoin(call, one, fleet))
+                .findFirst()
+                .orElse(null);
         if (current == null) {
             Ruling ruling = raiser.raise(signal, call.track, call.source, fleet, nowMs);
             if (ruling.result() != Result.FULL) {
@@ -169,6 +173,11 @@ final class Calls {
             current.soundAgain(nowMs);
         }
         return join(current, call, signal.priority(), nowMs);
+    }
+
+    private static boolean mayJoin(Call call, Case one, Fleet fleet) {
+        Craft shared = one.track == call.track ? fleet.craft(call.track) : null;
+        return shared == null || new SharedTrack(shared, fleet).mayJoin(call, one);
     }
 
     /** The likeliest first. A track that it names may have ended, or be on a silent shard. */
@@ -328,13 +337,12 @@ final class Calls {
 
     private Ruling join(Case current, Call call, Priority priority, long nowMs) {
         Signal signal = call.signal;
-        if (current.isOfficers()
-                && current.withstoodMs != 0
-                && signal.type() == Signal.Type.CALL
-                && signal.saidMs() > current.withstoodMs
-                && isNews(current, signal, nowMs)) {
-            // It would have had an alert of its own, had its craft's cancellation ended this one.
-            current.withstoodMs = 0;
+        boolean wasOver = current.withstoodMs != 0 || nowMs - current.heardMs >= Casualties.HOLD_MS;
+        boolean isNew = signal.type() == Signal.Type.CALL || !current.gist.includes(signal);
+        if (current.isOfficers() && wasOver && isNew && !signal.isOfficers() && isNews(current, signal, nowMs)) {
+            // But for its officer's call, this alert would have ended or gone stale, and the signal would have had its
+            // own.
+            current.withstoodMs = signal.type() == Signal.Type.CALL ? 0 : current.withstoodMs;
             current.soundAgain(nowMs);
         }
         current.made.add(signal);

@@ -237,12 +237,10 @@ final class Canceller {
         }
         called.putBefore(cancellation.saidMs(), nowMs);
         Order order = cancellation.orderTo(called);
-        if (called.isOfficers()) {
-            noteDespiteOfficer(cancellation, order, called, nowMs);
-            return;
-        }
         boolean isAfter = order == Order.AFTER || isCancelledByEveryWitness(cancellation, called, fleet, nowMs);
-        if (isAfter
+        if (called.isOfficers() && (isAfter || order == Order.UNKNOWN)) {
+            noteDespiteOfficer(cancellation, called, nowMs);
+        } else if (isAfter
                 && isCancelledByEveryCaller(cancellation, called, fleet, nowMs)
                 && !mayBeANamesakes(cancellation, called, fleet, nowMs)) {
             cancel(called, cancellation, fleet, nowMs);
@@ -298,15 +296,13 @@ final class Canceller {
         return called.witnesses.sensors().contains(last.sensor()) && cancellers.containsAll(called.witnesses.sensors());
     }
 
-    private void noteDespiteOfficer(Ending cancellation, Order order, Case called, long nowMs) {
-        if (order != Order.BEFORE) {
-            called.withstoodMs = cancellation.saidMs();
-            called.notes.remark(
-                    "%s heard a cancellation of %s. An officer entered this call, so it stays until it is closed."
-                            .formatted(cancellation.sensor(), Raiser.dateOf(cancellation.madeMs())),
-                    nowMs);
-            cases.touch(called);
-        }
+    private void noteDespiteOfficer(Ending cancellation, Case called, long nowMs) {
+        called.withstoodMs = cancellation.saidMs();
+        called.notes.remark(
+                "%s heard a cancellation of %s. An officer entered this call, so it stays until it is closed."
+                        .formatted(cancellation.sensor(), Raiser.dateOf(cancellation.madeMs())),
+                nowMs);
+        cases.touch(called);
     }
 
     private void noteUnsure(Ending cancellation, Case called, long nowMs) {

@@ -171,6 +171,7 @@ final class Case {
         track = found;
         trace.isByIdentityAlone &= !made.names(found);
         sought = null;
+        alert.lastSeen = null;
         alert.isActive = cancelledMs == 0;
         alert.isLost = false;
     }

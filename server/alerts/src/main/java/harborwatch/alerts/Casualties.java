@@ -3,7 +3,6 @@ package harborwatch.alerts;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackRows;
-import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import harborwatch.model.alert.Priority;
@@ -47,6 +46,29 @@ final class Casualties {
         cases.touchLazily(one);
     }
 
+    /** Gives an officer's call back to the craft that it was entered for, once a supervisor's merge or end of that is undone. */
+    void followUndoing(Case one, Fleet fleet) {
+        Craft own = one.stands() && one.isOfficers() ? SharedTrack.formerCraftOf(one, fleet) : null;
+        if (own != null && own.isOnScreen()) {
+            if (one.isCall() && one.track != 0) {
+                fleet.mark(one.track, Emergency.NONE, 0);
+                cases.onTrack(one.track).forEach(cases::touch);
+            }
+            one.leaveTrack();
+            one.calledAs = Identity.NONE;
+            one.alert.identity = null;
+            one.made.officers().stream()
+                    .filter(call -> call.track() != 0)
+                    .findFirst()
+                    .ifPresent(call -> {
+                        one.calledAs = call.identityKey();
+                        one.alert.identity = call.identity();
+                    });
+            one.placeOn(own.track());
+            cases.touch(one);
+        }
+    }
+
     /** Of one craft's alerts, leaves one that stands, and one for each cancellation. */
     void unite(List<Case> related, Fleet fleet, long nowMs) {
         var kept = new ArrayList<Case>();
@@ -72,8 +94,8 @@ final class Casualties {
             return older.trace.fits(craft, fleet);
         }
         if (older.track != 0 || younger.track != 0) {
-            // The tracker may have merged two boats that have come together.
-            return older.track == younger.track && !older.made.areForAnotherCraftThan(younger.made);
+            Craft shared = older.track == younger.track ? fleet.craft(older.track) : null;
+            return shared != null && new SharedTrack(shared, fleet).mayUnite(older, younger);
         }
         return older.calledAs != Identity.NONE
                 && older.sought == null
@@ -168,9 +190,6 @@ final class Casualties {
             Ruling ruling = raiser.raise(call, 0, shared.source, fleet, nowMs);
             Case raised = Objects.requireNonNull(ruling.on());
             raised.trace.isByIdentityAlone = true;
-            if (ruling.result() != Result.FULL) {
-                shared.made.handOver(call.identityKey(), raised.made);
-            }
             raised.notes.inherit(shared.notes);
             canceller.catchUp(shared, fleet, nowMs);
             canceller.catchUp(raised, fleet, nowMs);
@@ -236,12 +255,12 @@ final class Casualties {
         cases.touchLazily(one);
     }
 
-    /** An officer has chosen the track while it bore an identity that a supervisor has since taken back. */
+    /** An officer has chosen the track, and it has no name but one that a supervisor has since taken back. */
     private static boolean isNamedByAFormerLabel(Case one, Craft craft) {
         return one.isLabelled()
-                && one.calledAs == one.given
                 && one.given != craft.shownIdentity()
-                && one.made.officers().stream().anyMatch(call -> call.track() != 0 && call.identityKey() == one.given);
+                && one.made.namesATrack()
+                && (one.calledAs == one.given || one.calledAs == Identity.NONE);
     }
 
     /** Most calls are sent once, and not every sensor passes them on, so it takes calm reports over a long time to end one. */

@@ -59,8 +59,4 @@ final class Gravity {
     static boolean isDatum(int ofPlace) {
         return ofPlace % GIVERS == Giver.DATUM.ordinal();
     }
-
-    static int asSensors(int ofPlace) {
-        return ofPlace - ofPlace % GIVERS;
-    }
 }

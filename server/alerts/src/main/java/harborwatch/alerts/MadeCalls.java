@@ -4,7 +4,6 @@ import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.alert.QueryCodec;
 import harborwatch.model.alert.Signal;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -44,14 +43,6 @@ final class MadeCalls {
         others.heard.forEach(this::addHeard);
     }
 
-    /** Gives up the officers' calls that only an identity has brought here. */
-    void handOver(long identity, MadeCalls to) {
-        var theirs = new ArrayList<>(entered.values());
-        theirs.removeIf(call -> call.track() != 0 || call.identityKey() != identity);
-        theirs.forEach(to::add);
-        entered.values().removeAll(theirs);
-    }
-
     boolean hasOfficers() {
         return !entered.isEmpty();
     }
@@ -80,7 +71,7 @@ final class MadeCalls {
                         .noneMatch(call -> others.names(call.track()) || others.hasOneFor(call.identity()));
     }
 
-    private boolean namesATrack() {
+    boolean namesATrack() {
         return entered.values().stream().anyMatch(call -> call.track() != 0);
     }
 

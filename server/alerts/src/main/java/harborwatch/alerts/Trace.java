@@ -204,25 +204,34 @@ final class Trace {
         return isNews;
     }
 
-    /** With the track gone, only the alert says where the craft was last. The place where a person fell matters more. */
+    /** With the track gone, only the alert says where the craft was last. A place that an officer gave is still shown. */
     void loseTrack(long nowMs) {
         Place last = tracked == null ? null : tracked.place();
-        if (tracked == null || last == null || tracked.timeMs() <= placeMs) {
+        if (tracked == null || last == null) {
             return;
         }
         Place shown = statedPlace();
-        if (shown != null && Gravity.isDatum(gravity)) {
+        if (shown != null && Gravity.isOfficers(gravity)) {
             OtherPlaces.add(of.alert.otherPlaces, last);
-            noteBeside(shown, last, tracked.timeMs(), Gravity.asSensors(gravity), nowMs);
-            return;
+            of.alert.lastSeen = last.metresTo(shown) > ONE_PLACE_M ? last : null;
+        } else if (tracked.timeMs() > placeMs) {
+            if (shown != null) {
+                OtherPlaces.add(of.alert.otherPlaces, shown);
+                noteBeside(last, shown, placeMs, gravity, nowMs);
+            }
+            of.alert.place = last;
+            placeMs = tracked.timeMs();
         }
-        if (shown != null) {
-            OtherPlaces.add(of.alert.otherPlaces, shown);
-            noteBeside(last, shown, placeMs, gravity, nowMs);
-        }
-        of.alert.place = last;
-        placeMs = tracked.timeMs();
-        gravity = Gravity.asSensors(gravity);
+    }
+
+    /** Null unless an officer has given the place that is shown. */
+    @Nullable
+    Sighting byOfficer() {
+        return statedPlace() != null && Gravity.isOfficers(gravity) ? spot() : null;
+    }
+
+    boolean wasOnTheSpot() {
+        return tracked != null && !wasOffTheSpot;
     }
 
     /** For a track that was never its craft's. */

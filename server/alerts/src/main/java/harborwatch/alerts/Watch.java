@@ -265,6 +265,7 @@ public final class Watch {
         reviewedMs = nowMs;
         List<Case> open = cases.matching(Case::isOpen);
         for (Case one : open) {
+            casualties.followUndoing(one, fleet);
             keySearch.lookHere(one, fleet, nowMs);
             search.lookHere(one, fleet, nowMs);
             Craft craft = one.stands() ? fleet.craft(one.track) : null;

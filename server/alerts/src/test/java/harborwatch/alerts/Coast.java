@@ -77,6 +77,7 @@ final class Coast {
     private final List<Shard> shards =
             IntStream.range(0, SHARDS).mapToObj(Shard::new).toList();
     private final Map<Long, Ship> ships = new TreeMap<>();
+    private final Map<Long, Long> heirs = new TreeMap<>();
     private long lastId;
     private long sequence;
 
@@ -98,6 +99,7 @@ final class Coast {
         float northMps;
         boolean isUnconfirmed;
         boolean isOnlyCalled;
+        long suppressedFor;
         Emergency emergency = Emergency.NONE;
         private long timeMs = nowMs;
 
@@ -142,6 +144,16 @@ final class Coast {
             changes.setMergedInto(write(Status.MERGED), survivor.id);
             ships.remove(id);
             survivor.write(Status.LIVE);
+        }
+
+        /** As a supervisor has it. Gives the hidden track that goes on taking its reports. */
+        Ship isSuppressedFor(Ship survivor) {
+            mergesInto(survivor);
+            Ship hidden = ship(shard, identity, 0);
+            hidden.place = place;
+            hidden.suppressedFor = survivor.id;
+            heirs.put(id, hidden.id);
+            return hidden;
         }
 
         void takesANewId() {
@@ -206,9 +218,9 @@ final class Coast {
                     0,
                     timeMs,
                     timeMs,
-                    true,
+                    suppressedFor == 0,
                     isOnlyCalled,
-                    0);
+                    suppressedFor);
         }
     }
 
@@ -381,6 +393,11 @@ final class Coast {
         public @Nullable Craft craft(long track) {
             Ship ship = ships.get(track);
             return ship == null || ship.shard != number ? null : ship.craft();
+        }
+
+        @Override
+        public long heirOf(long track) {
+            return heirs.getOrDefault(track, track);
         }
 
         @Override

@@ -16,6 +16,7 @@ import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
+import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -139,8 +140,8 @@ final class OfficersCallsTest {
         coast.pass(HOUR_MS);
 
         assertThat(coast.only()).matches(alert -> alert.isActive() && alert.isLost());
-        assertThat(coast.only().place()).isEqualTo(north(300));
-        assertThat(notes()).anyMatch(note -> note.contains("39.1000, 23.2000"));
+        assertThat(coast.only().place()).isEqualTo(north(0));
+        assertThat(coast.only().lastSeen()).isEqualTo(north(300));
     }
 
     @Test
@@ -334,6 +335,102 @@ final class OfficersCallsTest {
                 .filteredOn(alert -> alert.track() == namesake.id)
                 .map(Alert::sensor)
                 .containsExactly("dsc");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMarkDoesNotSilenceTheShipsNextCall(boolean hasCancelled) {
+        coast.ship(0, SHIP, 0);
+        coast.tell(0, sensors(Signal.Type.CALL, SHIP, null));
+        coast.tell(0, call(NONE, SHIP, null, "MARK lifeboat asked for", 0));
+        act(Action.ACKNOWLEDGE, coast.only());
+        Hear late = sensors(Signal.Type.CANCELLATION, SHIP, null);
+        coast.pass(hasCancelled ? 3_000 : HOUR_MS);
+
+        coast.tell(0, sensors(Signal.Type.CALL, SHIP, null));
+        if (hasCancelled) {
+            coast.tell(0, late);
+        }
+
+        assertThat(coast.only().acknowledged()).isNull();
+        act(Action.ACKNOWLEDGE, coast.only());
+        coast.tell(0, sensors(Signal.Type.CALL, SHIP, null));
+        assertThat(coast.only().acknowledged()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anIdentityThatIsTakenBackLeavesBothCallsAsTheyWere(boolean isIdentifiedFirst) {
+        Ship skiff = coast.ship(0, NAMELESS, 0);
+        coast.tell(0, on(skiff, NONE, "PAN-PAN engine"));
+        skiff.given = isIdentifiedFirst ? SHIP : null;
+        coast.tell(0, call(DISTRESS, SHIP, north(800), "sinking", 0));
+        skiff.given = SHIP;
+        coast.pass(2_000);
+        assertThat(skiff.emergency).isEqualTo(DISTRESS);
+
+        skiff.given = null;
+        coast.pass(2_000);
+
+        assertThat(coast.active())
+                .extracting(Alert::text, Alert::emergency, Alert::place, Alert::track, Alert::identity)
+                .containsExactly(
+                        tuple("PAN-PAN engine", NONE, north(0), skiff.id, null),
+                        tuple("sinking", DISTRESS, north(800), 0L, SHIP));
+        assertThat(skiff.emergency).isEqualTo(NONE);
+    }
+
+    @Test
+    void aCallGoesBackToItsBoatWhenAMergeIsUndone() {
+        Ship skiff = coast.ship(0, NAMELESS, 0);
+        Ship trawler = coast.ship(0, SHIP, 200);
+        coast.tell(0, on(skiff, NONE, "PAN-PAN engine"));
+        Ship hidden = skiff.isSuppressedFor(trawler);
+        coast.pass(2_000);
+        coast.tell(0, on(trawler, NONE, "PAN-PAN injured man"));
+        assertThat(coast.active()).map(Alert::track).containsOnly(trawler.id);
+
+        hidden.suppressedFor = 0;
+        coast.pass(2_000);
+
+        assertThat(coast.active())
+                .extracting(Alert::text, Alert::track, Alert::identity)
+                .containsExactly(
+                        tuple("PAN-PAN engine", hidden.id, null), tuple("PAN-PAN injured man", trawler.id, SHIP));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShipBetweenTwoRaftsThatBearHerIdentityDoesNotMergeTheirCalls(boolean isTrackedFirst) {
+        if (isTrackedFirst) {
+            coast.ship(0, SHIP, 1_500);
+        }
+        coast.tell(0, call(DISTRESS, SHIP, north(0), "first raft", 0));
+        coast.tell(0, call(DISTRESS, SHIP, north(3_000), "second raft", 0));
+        if (!isTrackedFirst) {
+            coast.ship(0, SHIP, 1_500);
+        }
+        coast.pass(2_000);
+        coast.tell(0, call(DISTRESS, SHIP, north(3_005), "second raft again", 0));
+
+        assertThat(coast.active())
+                .extracting(Alert::text, Alert::place)
+                .containsExactly(tuple("first raft", north(0)), tuple("second raft", north(3_005)));
+    }
+
+    @Test
+    @KnownBug("merge-that-ends-across-an-edge-keeps-pan-pan")
+    void aCallGoesBackToItsBoatIfThatIsShownAgainOnAnotherShard() {
+        Ship skiff = coast.ship(0, NAMELESS, 0);
+        coast.tell(0, on(skiff, NONE, "PAN-PAN engine"));
+        Ship hidden = skiff.isSuppressedFor(coast.ship(0, SHIP, 200));
+        coast.pass(2_000);
+
+        hidden.crossesTo(1);
+        hidden.suppressedFor = 0;
+        coast.pass(3_000);
+
+        assertThat(coast.only().track()).isEqualTo(hidden.id);
     }
 
     private List<String> notes() {

@@ -22,7 +22,7 @@ final class CrowdedRescueTest {
     /** A mistake, as a change to one piece of a class of the alerts. */
     enum PlantedBug {
         CLOSES_WHAT_LOOKS_ALIKE("Ending", "closedKeys.containsAll(called.made.keys())", "true", ENDED),
-        CANCELS_AN_OFFICERS_CALL("Canceller", "if (called.isOfficers()) {", "if (false) {", ENDED),
+        CANCELS_AN_OFFICERS_CALL("Canceller", "if (called.isOfficers() &&", "if (false &&", ENDED),
         SHOWS_THE_FIRST_WORDS("Case", "before != null && gravity <= wordsGravity", "before != null", HIDDEN),
         JOINS_IN_SILENCE(
                 "Calls",

@@ -162,7 +162,7 @@ paths:
       summary: Adds a note that all officers see
       description: >-
         The cluster keeps up to 500 notes. A request is safe to repeat for a minute. After that, the same words make a second note.
-        A note follows an identity that a supervisor gave only while its own track is known to have kept it.
+        A note follows an identity that a supervisor gave until that is taken back.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       requestBody:
@@ -343,6 +343,8 @@ components:
         lat: {type: number}
         lon: {type: number}
         err_m: {type: number}
+        last_lat: {type: number, description: 'Where its track ended, if `lat` and `lon` are a position that an officer gave.'}
+        last_lon: {type: number}
         active: {type: boolean, description: 'Its condition still holds, for all that is known.'}
         stale: {type: boolean, description: Nothing has confirmed it for a long time.}
         lost: {type: boolean, description: Its track has ended. An officer's call stays active all the same.}

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sensor the one whose report raised it
  * @param calledMs when the call that raised it was made, if that came late; else {@code raisedMs}
  * @param place where it was raised, or where its craft was first found
+ * @param lastSeen where its track ended, if {@code place} is one that an officer gave
  * @param otherPlaces a few boxes around all the other positions that its calls have given
  * @param isActive its condition still holds, for all that is known
  * @param isStale nothing has confirmed its condition for a long time
@@ -45,6 +46,7 @@ public record Alert(
         long raisedMs,
         long calledMs,
         @Nullable Place place,
+        @Nullable Place lastSeen,
         List<Bbox> otherPlaces,
         boolean isActive,
         boolean isStale,

@@ -31,6 +31,7 @@ public final class AlertCodec {
     // These are optional.
     private static final int CALLED = 80;
     private static final int OTHER_PLACES = 83;
+    private static final int LAST_SEEN = 84;
 
     private AlertCodec() {}
 
@@ -49,6 +50,7 @@ public final class AlertCodec {
             out.putSection(CALLED, body -> body.putLong(alert.calledMs()));
         }
         putPlace(out, PLACE, alert.place());
+        putPlace(out, LAST_SEEN, alert.lastSeen());
         if (!alert.otherPlaces().isEmpty()) {
             out.putSection(OTHER_PLACES, body -> alert.otherPlaces().forEach(box -> box.write(body)));
         }
@@ -81,6 +83,7 @@ public final class AlertCodec {
         alert.sensor = text(sections, SENSOR);
         alert.calledMs = sections.has(CALLED) ? sections.reader(CALLED).getLong() : alert.raisedMs;
         alert.place = place(sections, PLACE);
+        alert.lastSeen = place(sections, LAST_SEEN);
         for (ByteReader boxes = sections.reader(OTHER_PLACES); boxes.remaining() > 0; ) {
             alert.otherPlaces.add(Bbox.read(boxes));
         }

@@ -30,6 +30,7 @@ public final class AlertDraft {
     public @Nullable String otherIdentity;
     public @Nullable String sensor;
     public @Nullable Place place;
+    public @Nullable Place lastSeen;
     public boolean isActive = true;
     public boolean isStale;
     public boolean isLost;
@@ -64,6 +65,7 @@ public final class AlertDraft {
         otherIdentity = alert.otherIdentity();
         sensor = alert.sensor();
         place = alert.place();
+        lastSeen = alert.lastSeen();
         otherPlaces.addAll(alert.otherPlaces());
         isActive = alert.isActive();
         isStale = alert.isStale();
@@ -97,6 +99,7 @@ public final class AlertDraft {
                 raisedMs,
                 calledMs,
                 place,
+                lastSeen,
                 otherPlaces,
                 isActive,
                 isStale,

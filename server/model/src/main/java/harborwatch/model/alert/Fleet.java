@@ -27,6 +27,11 @@ public interface Fleet {
     @Nullable
     Craft craft(long track);
 
+    /** The id under which a track's reports are taken now. After a supervisor's merge, that is a hidden track, and not the survivor. */
+    default long heirOf(long track) {
+        return track;
+    }
+
     /** The shard that has a track near this one's edge. */
     default OptionalInt neighbourWith(long track) {
         return OptionalInt.empty();

@@ -27,6 +27,8 @@ public record PublishedAlert(
         @Nullable Double lat,
         @Nullable Double lon,
         @Nullable Long errM,
+        @Nullable Double lastLat,
+        @Nullable Double lastLon,
         boolean active,
         @Nullable Boolean stale,
         @Nullable Boolean lost,
@@ -51,6 +53,7 @@ public record PublishedAlert(
 
     public static PublishedAlert of(Alert alert, @Nullable String name, @Nullable String otherName) {
         Place place = alert.place();
+        Place last = alert.lastSeen();
         Alert.Mark shelved = alert.shelved();
         return new PublishedAlert(
                 TrackRows.idText(alert.id()),
@@ -72,6 +75,8 @@ public record PublishedAlert(
                 place == null ? null : Degrees.fromE7(place.latE7()),
                 place == null ? null : Degrees.fromE7(place.lonE7()),
                 place == null || Float.isNaN(place.errM()) ? null : Long.valueOf(Math.round(place.errM())),
+                last == null ? null : Degrees.fromE7(last.latE7()),
+                last == null ? null : Degrees.fromE7(last.lonE7()),
                 alert.isActive(),
                 alert.isStale() ? true : null,
                 alert.isLost() ? true : null,

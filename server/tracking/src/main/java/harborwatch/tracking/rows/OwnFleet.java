@@ -1,6 +1,7 @@
 package harborwatch.tracking.rows;
 
 import harborwatch.model.Condition;
+import harborwatch.model.Correction;
 import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.alert.Craft;
@@ -39,6 +40,13 @@ public final class OwnFleet implements Fleet {
     public @Nullable Craft craft(long id) {
         Track track = id == 0 ? null : tracks.withId(id);
         return track != null && isOurs(track) ? craftOf(track) : null;
+    }
+
+    @Override
+    public long heirOf(long id) {
+        return tracks.heirs
+                .follow(new Correction.Target(id, territory.self()), territory.self())
+                .id();
     }
 
     @Override
