@@ -10,4 +10,4 @@ A node takes four posts of late positions at once, and took the permit before it
 Distress is now heard first, under permits of its own. Last known positions are written from the node's own copy, and tried again only if another node was quicker, so a post fails at once without the controller.
 With `partial=true` its lines are then in `again`. More permits would only have filled later.
 
-The same screening refused distress that was dated over 5 s ahead, unheard. It is now heard, and stored as of its arrival. A cancellation so dated is still refused.
+The same screening refused distress that was dated over 5 s ahead, unheard. It is now heard, and stored as of its arrival. At first it also became a last known position, but each repeat then put an older place back, as a second test found. A cancellation so dated is still refused.

@@ -156,9 +156,9 @@ final class LatePositionsTest {
             assertThat(server.send(post(server, BEACON, 3_600_000)).body()).contains("\"saved\":1");
         }
         assertThat(heard).hasSize(1);
-        assertThat(endpoint.lastKnown().in(Bbox.WORLD).values())
-                .singleElement()
-                .matches(position -> position.time() <= System.currentTimeMillis());
+        assertThat(endpoint.lastKnown().in(Bbox.WORLD))
+                .as("a repeat would pass for newer")
+                .isEmpty();
     }
 
     @Test

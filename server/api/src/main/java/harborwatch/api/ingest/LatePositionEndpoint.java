@@ -35,6 +35,7 @@ import harborwatch.stream.gateway.Outcome;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -104,16 +105,22 @@ public record LatePositionEndpoint(
         Observations rows = lines.batch();
         CompletableFuture<Set<Integer>> known =
                 isResent ? new SavedInTime(history).among(rows) : CompletableFuture.completedFuture(Set.of());
+        var undated = new BitSet();
         for (int row = 0; row < rows.size(); row++) {
             rows.seq[row] = seqOf(rows, row);
-            // Only distress can be so far ahead, and it was not measured after it came.
-            rows.time[row] = isFuture(rows, row, nowMs) ? nowMs : rows.time[row];
+            // Only distress can be so far ahead. Its true time is unknown, so it cannot be ranked among other
+            // positions.
+            if (isFuture(rows, row, nowMs)) {
+                undated.set(row);
+                rows.time[row] = nowMs;
+            }
             UntrackedReport.setLate(rows, row, nowMs);
         }
         return known.thenCompose(saved -> storeByShard(rows, saved))
                 .exceptionally(_ -> ContiguousSet.closedOpen(0, rows.size()))
                 // A report that merely missed its time says nothing of where its craft was last.
-                .thenComposeAsync(left -> isResent ? CompletableFuture.completedFuture(left) : note(rows, left))
+                .thenComposeAsync(
+                        left -> isResent ? CompletableFuture.completedFuture(left) : note(rows, undated, left))
                 .thenApply(left -> {
                     if (!left.isEmpty() && !isPartial) {
                         throw new ApiException(503, "the cluster cannot take all of these now; send them again");
@@ -122,10 +129,12 @@ public record LatePositionEndpoint(
                 });
     }
 
-    /** Makes the stored rows last known positions, and gives the rows that must be sent again. */
-    private CompletableFuture<SortedSet<Integer>> note(Observations rows, SortedSet<Integer> left) {
+    /** Makes the stored and dated rows last known positions, and gives the rows that must be sent again. */
+    private CompletableFuture<SortedSet<Integer>> note(Observations rows, BitSet undated, SortedSet<Integer> left) {
         var stored = new Observations();
-        IntStream.range(0, rows.size()).filter(row -> !left.contains(row)).forEach(row -> stored.add(rows, row));
+        IntStream.range(0, rows.size())
+                .filter(row -> !left.contains(row) && !undated.get(row))
+                .forEach(row -> stored.add(rows, row));
         return lastKnown
                 .note(stored)
                 .handle((_, failure) -> failure == null ? left : ContiguousSet.closedOpen(0, rows.size()));
