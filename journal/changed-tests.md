@@ -157,3 +157,49 @@ A second reader found it as strict. The manual now says that clearing cookies ca
 On two cores, `PictureEndpointsTest.whenTooMuchIsUnreadTheClientThatStoppedIsCutAndAReaderCarriesOn` once saw its view end within 0.2 s. On one core that happened in 3 runs of 60.
 We first blamed the view's own size. A second reader found the likelier cause: the two clients share a token, which is rightly refused a new view once it holds half of the budget.
 The view now opens first, which that reader found as strict, and 60 runs of 60 passed.
+
+## Tests that had been loosened before 0.15.0
+
+This reader wrote none of the changes below, and no code of the product.
+
+| test | verdict |
+| --- | --- |
+| `request.ms_alone` | Restored to 8 ms, from 10. Sixteen runs on two or three busy cores gave 4.6 to 7.5. |
+| `RefusingTest`'s `71e0` | Restored, with `70e0` beside it. |
+| `TestServer`, which asked for no areas | Less strict: no test had the gateway pass that question on. `BusyGatewayTest` now asks both ways, and fails with a gateway that never does. |
+| `SpareTimeTest`'s fake queue | A case with the real pool, behind 3,000 tasks, is back. It fails if a refused read is still done. No test asks that each caller uses `beginWithin`. |
+| `IncidentBundleTest`'s note from the week before | Narrower, and rightly. The old case had never passed, and fed the audit log, which is not where such a note is kept. The new one goes through the endpoints. A note that an earlier release removed is in neither. |
+| `StarvedStepTest` | As strict as before d74d7839: 8d69b5b6 put both bounds back, and it has a third. A worker that ignores its budget ends 361 tracks in a step, where 40 are allowed. |
+| The checker's outages within a double | As strict, by reading. Its test plants 5 s before an outage and 6 s after, and 11 s on either side alone, and each is a breach. |
+| The checker's own stalls within a wait | As strict, by reading. Only a missed pulse of its own process counts, and its test catches a late report beside a stall. |
+| The yardstick's repeats | As strict, by reading. Only a report that had been refused is timed from its repeat. One whose attempt had no answer still counts from that attempt. |
+| The audit's drill | Restored. `lesser_kind` sends a lesser emergency after a graver one. The judge now knows that this sounds again, and objects if it does not. It has a planted breach, and passed on three real nodes. |
+| `FaultSuiteTest`'s lateness | Still less strict. Its expected failure only states that two breaches are excused, which keeps [the bug](bugs/ci-cannot-see-lateness.md) listed, and catches no slower takeover. |
+| `FaultSuiteTest`'s power cut | Restored: `REBOOT_ALL` must now pass on all cores, besides the expected failure on slow ones. |
+| `SlowCore` | No assertion is weaker, and its rivals grow with the machine's speed. But it holds only one thread to the stated speed. A process with several gets more of a faster core, so its two expected failures are likelier, not certain, on any machine. |
+
+Two that had failed now and then:
+
+- `keepsEveryPromiseWhenStandbysGoBySummaries` has no chance in it, but 15 of 60 seeds fail, and it plays two. The cause is [traced, and open](bugs/queue-after-a-fault-is-called-overload.md). The test is unchanged.
+- `FullClusterTest`'s one refusal did not come back in five runs on three busy cores. The race that was [read from the code](bugs/former-shapes-fill-room-of-zones.md) has tests of its own in `EditionsTest`, but that it was this failure's cause is still not shown.
+
+## Tests that changed with 0.15.0
+
+The same reader went through each changed or removed assertion since 0.14.0.
+
+| test | verdict |
+| --- | --- |
+| The checker's `Sample.isOnlyMisplaced` | As strict. A ship with two tracks was planted in 1,296 layouts, among misplaced neighbours, and each is a double. `SampleTest` now has them, and fails if the rule lets a ship have two. It excuses only a chain in which every ship feeds one track. |
+| `AlarmLifeTest`'s split hull of 40 m | **Less strict.** It had passed, and its replacement allows a second alarm. The old case is back, as the test of [an open bug](bugs/short-split-hull-sounds-twice.md). |
+| `AlarmLifeTest`'s close lifeboat | It had never passed. Its replacement wants an alarm within 60 m of the wreck, for 150, but allows a second. |
+| `CalmLogTest` | As strict, of a dearer design: the counts of messages are exact, and a frozen neighbour now may delay nothing. |
+| `PlantedBug` | Three mutants went with their code. The shortcut itself is now a mutant, which a new invariant catches. |
+| `TokenSimulation`, `ContactTest`, `SteadyReportsTest`'s exchanged places | Stricter. An excuse and two marks of expected failure are gone. |
+| `LaneTest` | Reversed where it had pinned the bug. Both halves are exact. |
+| `DistressSignalsTest`, `WatchTest`, `AlertLogTest` | As strict. Each expects the new note of a position, and the last still counts all 200 of the officers'. |
+| `NamesakesNotesTest` | Reversed for a boat whose history has expired with the identity standing, and has six cases for three. |
+| `BackupTest`, `ReadTest`, `VouchTest`, `incident.test.ts` | Stricter. Each keeps its old assertion, and adds one. |
+| `SenderTest`, `PictureEndpointsTest`, `FeedTest`, `OutletTest`, `EditionsTest`, `exercise.test.ts` | Only the set-up changed. |
+| `areas.test.ts` | As strict. Its ship is 15 s old, for 27, so it waits longer for the same words. |
+| `people.test.ts` | As strict. It waits for a 200 that it had asked for once, and a token that is revoked never gives one again. |
+| The others | Only signatures, or more rows. |

@@ -3,7 +3,7 @@
 - State: open
 - Kind: rules
 - Found by: a review of the records
-- Test: none, since the tests of rules have no real tracker, which is where the receivers are confused
+- Test: `FormerlyTest.rulesAreToldOnlyOfTheReceiversThatHeardHer`
 
 This is what is left of [the ship that was silent before the rule](dark-misses-ship-silent-before-rule.md). For such a ship, the rule asks the tracker which sensors have heard her. That keeps one bit for each, and two sensors share a bit one time in 64.
-A working receiver then stands in for the dead one. It is known from the code, and no fix has been tried.
+A working receiver then stands in for the dead one. No fix has been tried.

@@ -8,6 +8,7 @@ import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Observations;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -463,6 +464,12 @@ class AlarmLifeTest {
                     .singleElement()
                     .matches(row -> desk.missM(row, 218 * speedMps, 0) < 150);
         }
+    }
+
+    @Test
+    @KnownBug("short-split-hull-sounds-twice")
+    void aCasualtyOf40MetresWhoseEchoSplitsHasOneAlarm() {
+        assertAlarmOutlastsASplit(40);
     }
 
     @ParameterizedTest

@@ -55,7 +55,7 @@ final class Desk {
     private final Watches watches;
     private final Owners owners;
     private final Position origin;
-    private final List<Tracker> trackers = new ArrayList<>();
+    final List<Tracker> trackers = new ArrayList<>();
     /** For the next step only. */
     private final Map<Tracker, Budget> budgets = new HashMap<>();
 

@@ -115,6 +115,20 @@ class FormerlyTest {
     }
 
     @Test
+    @KnownBug("dead-receiver-can-pass-for-working")
+    void rulesAreToldOnlyOfTheReceiversThatHeardHer() {
+        desk.play(0, 10, _ -> {
+            desk.fix("hers", NAME, 0, 0, 0, 0);
+            for (int other = 0; other < 500; other++) {
+                desk.fix("ais-" + other, "mmsi:240000002", 20_000, 0, 0, 0);
+            }
+        });
+
+        long id = desk.picture.rows().id(rowNear(0, 0));
+        assertThat(desk.trackers.getFirst().fleet().receiversOf(id)).containsExactly("hers");
+    }
+
+    @Test
     void boatsThatHaveTurnedInAnOutageEachNameTheirOwn() {
         desk.play(
                 0,

@@ -171,6 +171,19 @@ class HeightsTest {
     }
 
     @Test
+    @KnownBug("lone-aircraft-under-wrong-heights")
+    void aLoneAircraftIsLiveOnceUnderARadarWhoseHeightsAreFarOff() {
+        var radar = new Radar("heights", 4, 50, 20, 20, 400);
+
+        List<Integer> live = play(second -> {
+            plot(radar, second, FLIGHT_MPS, 0, 7_000);
+            fix("icao:468000", Kind.AIRCRAFT, second, FLIGHT_MPS, 0, 7_000);
+        });
+
+        assertThat(Set.copyOf(live)).containsOnly(1);
+    }
+
+    @Test
     void anOldHeightDoesNotKeepABoatsEchoFromItsName() {
         play(second -> {
             // A drone takes off from it, and their plots are one for a while.

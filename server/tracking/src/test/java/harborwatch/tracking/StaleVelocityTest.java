@@ -2,7 +2,9 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.testing.KnownBug;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +42,30 @@ class StaleVelocityTest {
             assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
                     .as("tracks on the screen, seed %d", seed)
                     .isEqualTo(craft);
+        }
+    }
+
+    @Test
+    @KnownBug("ship-with-no-speed-is-live-twice")
+    void soIsOneThatStatesNoSpeedAndIsHeardEachMinute() {
+        // Few seeds show it, and any change shifts which.
+        for (int seed = 0; seed < 10 * SEEDS; seed++) {
+            var desk = new Desk();
+            var random = new Random(7_919L * seed);
+            int spellS = 0;
+            for (int now = 0; now < 200; now++) {
+                desk.play(now, now + 1, second -> {
+                    if (second % 2 == 0) {
+                        plot(desk, random, SPEED_MPS * second, 0);
+                    }
+                    if (second % 60 == 1) {
+                        desk.fix("ais", "mmsi:240000101", SPEED_MPS * second + ANTENNA_M, 0, Float.NaN, Float.NaN);
+                        desk.stateError(10);
+                    }
+                });
+                spellS = desk.liveRows().size() > 1 ? spellS + 1 : 0;
+                assertThat(spellS).as("seconds live twice, seed %d", seed).isLessThanOrEqualTo(10);
+            }
         }
     }
 

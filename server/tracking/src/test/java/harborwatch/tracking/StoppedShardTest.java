@@ -3,6 +3,7 @@ package harborwatch.tracking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.Emergency;
+import harborwatch.testing.KnownBug;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -114,6 +115,17 @@ class StoppedShardTest {
                 desk.fix("ais", "mmsi:240000123", 5.0 * (second - STOPS_S - 10), 0, 5, 90);
                 desk.signal(Emergency.SART);
             }
+        });
+
+        assertThat(desk.liveRows()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("stopped-shard-still-doubles-some")
+    void aCasualtyThatTheStoppedShardHadIsLiveOnce() {
+        playAStop(second -> {
+            desk.fix("ais", "mmsi:240000123", 5.0 * (second - STOPS_S - 10), 0, 5, 90);
+            desk.signal(Emergency.SART);
         });
 
         assertThat(desk.liveRows()).hasSize(1);
