@@ -75,6 +75,42 @@ final class UnseenCasualtyTest {
         });
     }
 
+    /** Her radar goes on reporting a buoy. */
+    @ParameterizedTest
+    @CsvSource({"5,24,5,0", "5,60,5,0", "5,30,0,4", "0,30,0,2"})
+    void soItIsIfScansHaveMissedHerForAWhile(double speedMps, int gapS, double laterEastMps, double laterNorthMps) {
+        forEachSeed(seed -> {
+            scan(0, 200, second -> {
+                plot(-900, -900);
+                if (second < 60) {
+                    casualty(speedMps, second);
+                } else if (second >= 60 + gapS) {
+                    plot(60 * speedMps + laterEastMps * (second - 60), laterNorthMps * (second - 60));
+                }
+            });
+
+            assertThat(desk.alarms())
+                    .as("seed %d", seed)
+                    .hasSize(2)
+                    .anyMatch(row -> desk.missM(row, 58 * speedMps, 0) < 40)
+                    .anyMatch(row -> desk.missM(row, 60 * speedMps + 138 * laterEastMps, 138 * laterNorthMps) < 40);
+        });
+    }
+
+    @Test
+    void anEchoThatOnlyFadesNowAndThenRaisesNoSecondAlert() {
+        forEachSeed(seed -> {
+            scan(0, 600, second -> {
+                plot(-900, -900);
+                if (second % 120 < 80) {
+                    casualty(0, second);
+                }
+            });
+
+            assertThat(desk.alerts()).as("seed %d", seed).hasSize(1);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"1,40", "5,40", "5,60"})
     void anAlarmStaysAtHerWreckThoughHerTrackMayHaveGoneOnWithACloseLifeboat(double speedMps, double offM) {

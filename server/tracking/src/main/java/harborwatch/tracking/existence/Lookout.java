@@ -77,8 +77,12 @@ final class Lookout {
             rivalsMs = clock.nowMs();
             rivalsByTimeAhead.clear();
         }
-        return !rivalsByTimeAhead
+        boolean isRivalled = rivalsByTimeAhead
                 .computeIfAbsent(aheadMs, _ -> new Rivals(tracks, rivalsMs + aheadMs))
                 .reach(casualty);
+        if (isRivalled) {
+            casualty.companion().rivalledMs = clock.nowMs();
+        }
+        return !isRivalled;
     }
 }

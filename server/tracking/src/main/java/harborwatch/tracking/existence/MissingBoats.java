@@ -11,7 +11,6 @@ import harborwatch.tracking.evidence.Score;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
-import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Masking;
 import harborwatch.tracking.track.Masking.Standing;
@@ -45,7 +44,6 @@ public final class MissingBoats {
 
     private static final double REAL_EVIDENCE = 3;
     private static final double ALONGSIDE_M = 60;
-    private static final double MARGIN_M = 60;
     static final double SLOW_MPS = 8;
     private static final double FASTER_MPS = 3;
     /** At speed, she is through a shadow by then, and her reach would hold a whole road. */
@@ -293,8 +291,7 @@ public final class MissingBoats {
                 && bornAwakeMs < boat.searchEndsAwakeMs
                 && !boat.track.differsInNatureFrom(found)
                 && (followsAGap(boat, found) || mayHaveComeOutOfAShadow(boat, before, newcomer))
-                && Course.of(found).distanceTo(found.birthMs, boat.track.latE7, boat.track.lonE7)
-                        < Voyage.reachM(boat.track, found.birthMs) + MARGIN_M;
+                && Voyage.mayHaveBegun(boat.track, found);
     }
 
     /** One that has gone about at speed is rather the next car from the road's end. A boat that did so soon leaves the mask. */

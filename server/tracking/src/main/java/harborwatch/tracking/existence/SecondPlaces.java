@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one invariant: <b>where the tracker cannot tell which of two places is a casualty's, both have the alarm.</b> That is so when one
- * of her two close plots ceases or draws off, and when a new track has held her course while nothing watched her.
+ * of her two close plots ceases or draws off, and when a new track begins within her reach after she was lost.
  */
 final class SecondPlaces {
     private static final double LEAST_CHANCE = 0.005;
@@ -33,7 +33,9 @@ final class SecondPlaces {
     private static final long HEARD_MS = 15_000;
     private static final double COMPANION_M = 300;
     private static final int MISSES_TO_BE_GONE = 4;
-    private static final long LEAST_SPAN_MS = 10_000;
+    private static final long SOUGHT_MS = 300_000;
+    private static final long NEW_MS = 45_000;
+    private static final double AWAY_M = 80;
     /** A craft has a new track this soon after its radar is back. */
     private static final int FOUND_WITHIN_MS = 10_000;
 
@@ -64,9 +66,9 @@ final class SecondPlaces {
             }
         } else if (!casualty.doubts.isSecondPlace
                 && casualty.isSeenAt(casualty.timeMs)
-                && Tracing.isUnderWay(casualty)
+                && !casualty.isFlying()
                 && Casualties.isLost(casualty, tracks.clock.nowMs())) {
-            seekOnHerCourse(casualty);
+            seek(casualty);
         }
     }
 
@@ -103,18 +105,49 @@ final class SecondPlaces {
         return nearest;
     }
 
-    private void seekOnHerCourse(Track casualty) {
+    /** The track that may be hers gets the alarm once it is away from her last place, so that an echo which fades now and then raises none. */
+    private void seek(Track casualty) {
+        Companion companion = casualty.companion();
+        Track heir = tracks.withId(companion.heirId);
+        if (heir == null || heir.birthMs <= casualty.timeMs || !mayBeHers(heir)) {
+            heir = heirOf(casualty);
+            companion.heirId = heir == null ? companion.heirId : heir.id;
+        }
+        if (heir != null && Gaps.metres(casualty, heir) > AWAY_M) {
+            casualty.doubts.isSecondPlace = true;
+            share(casualty, heir);
+        }
+    }
+
+    /** A new track on her course, or else the nearest that began within her reach, unless that may be a boat's which was known. */
+    private @Nullable Track heirOf(Track casualty) {
         long nowMs = tracks.clock.nowMs();
+        if (tracks.clock.awakeMs() - casualty.heardAwakeMs > SOUGHT_MS) {
+            return null;
+        }
         MadeGood before = MadeGood.of(casualty);
-        for (Track found : tracks.vicinity.of(casualty, nowMs, Blindness.reachM(casualty, nowMs))) {
-            if (mayBeHers(found)
-                    && found.spanMs() >= LEAST_SPAN_MS
-                    && beganAsScansResumed(found, casualty)
+        Track nearest = null;
+        for (Track found : tracks.vicinity.at(casualty.latE7, casualty.lonE7, nowMs, Voyage.reachM(casualty, nowMs))) {
+            if (!mayBeHers(found)
+                    || found.birthMs <= casualty.timeMs
+                    || !MissingBoats.wasSurelyReal(found)
+                    || found.spanMs() > NEW_MS) {
+                continue;
+            }
+            if (Tracing.isUnderWay(casualty)
+                    && (!casualty.hasCompany || beganAsScansResumed(found, casualty))
                     && voyage.hasHeldCourse(casualty, before, found, MadeGood.of(found))) {
-                casualty.doubts.isSecondPlace = true;
-                share(casualty, found);
+                return found;
+            }
+            if (!casualty.hasCompany
+                    && casualty.companion().rivalledMs < casualty.timeMs
+                    && !found.isMasked()
+                    && Voyage.mayHaveBegun(casualty, found)
+                    && (nearest == null || Gaps.metres(casualty, found) < Gaps.metres(casualty, nearest))) {
+                nearest = found;
             }
         }
+        return nearest;
     }
 
     private boolean mayBeHers(Track track) {
@@ -124,7 +157,7 @@ final class SecondPlaces {
                 && tracks.clock.nowMs() - track.timeMs < 2 * track.overdueMs();
     }
 
-    /** Once scans have looked for her in vain, a new track is another boat's. */
+    /** Once scans have looked for her in vain, a new track is her companion's. */
     private boolean beganAsScansResumed(Track track, Track casualty) {
         long missedMs = casualty.companion().missedMs;
         return missedMs - casualty.timeMs > casualty.overdueMs() + Blindness.DOUBTFUL_MS

@@ -4,6 +4,7 @@ import static harborwatch.tracking.geometry.Numbers.square;
 
 import harborwatch.tracking.Tuning;
 import harborwatch.tracking.geometry.Offset;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Track;
 
@@ -64,7 +65,13 @@ final class Voyage {
         return Math.min(FURTHEST_M, ERRORS * ship.errM + ship.speedMps() * seconds + gainedM);
     }
 
-    /** The same for any ship. */
+    /** True if a new track began where a lost ship could be by then. */
+    static boolean mayHaveBegun(Track ship, Track found) {
+        return Course.of(found).distanceTo(found.birthMs, ship.latE7, ship.lonE7)
+                < reachM(ship, found.birthMs) + ON_COURSE_M;
+    }
+
+    /** How far any ship can have gone. */
     static double furthestM(long unseenMs) {
         return Math.clamp(FAST_SHIP_MPS * unseenMs * 1e-3, 0, FURTHEST_M);
     }

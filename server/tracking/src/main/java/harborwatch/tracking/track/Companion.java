@@ -24,6 +24,10 @@ public final class Companion {
     /** When its sensor first reported without it, since it was last seen. */
     public long missedMs;
 
+    // While it is lost: the new track that may be its own, and when a boat could last have come to it unseen.
+    public long heirId;
+    public long rivalledMs;
+
     /** When one of its own reports last signalled distress. */
     public long signalledMs;
 
