@@ -15,4 +15,7 @@ A node that has a time gives it up only for the median, or for an earlier time t
 
 **What we did not choose.** Ordering heartbeats by their number mends the overtaking, but not a delay that lasts. Sending the monotonic clock along fails when a virtual machine is suspended.
 
-**The cost.** A clock that is set back is believed one beat and a round trip later. 0.14.0 does not answer the question, so during an upgrade a newer node counts elapsed time if the older nodes' clocks are set back.
+**The cost.** A clock that is set back is believed one beat and a round trip later.
+
+**What failed.** 0.14.0 does not answer the question. We took that for safe, since a newer node then counts elapsed time. But an independent test put all clocks right amid an upgrade, and the newer node refused timely reports as `late` for good.
+A node that does not answer is now sent an echo, and its next heartbeat serves as the answer (`GossipTest.clocksThatArePutRightAreFollowedAlsoBesideNodesThatDoNotTellTheirTime`).

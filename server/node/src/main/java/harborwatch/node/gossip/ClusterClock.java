@@ -61,6 +61,7 @@ public final class ClusterClock implements ClusterTime {
     private final LongSupplier monotonicMs;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Set<Integer> seemSetBack = new TreeSet<>();
+    private final Map<Integer, Long> echoAskedAtMs = new HashMap<>();
     private final ReportTimes reports = new ReportTimes();
     private volatile Time time = new Time(0, Basis.NONE);
     private volatile long reviews;
@@ -130,11 +131,16 @@ public final class ClusterClock implements ClusterTime {
     synchronized void hear(int node, ClockNews news) {
         long offsetMs = news.wallMs() - monotonicMs.getAsLong();
         Peer last = peers.get(node);
+        Long askedAtMs = echoAskedAtMs.remove(node);
         if (last == null || offsetMs >= last.offsetMs()) {
             take(node, news, offsetMs, reviews);
             return;
         }
         if (last.offsetMs() - offsetMs > ASK_FROM_MS) {
+            if (askedAtMs != null) {
+                hearAnswer(node, news, askedAtMs);
+                return;
+            }
             seemSetBack.add(node);
         }
         if (!agree(offsetMs, last.offsetMs())) {
@@ -159,6 +165,11 @@ public final class ClusterClock implements ClusterTime {
         long lastMs = Objects.requireNonNull(peers.get(node)).offsetMs();
         long leastMs = news.wallMs() - monotonicMs.getAsLong();
         take(node, news, Math.clamp(lastMs, leastMs, news.wallMs() - askedAtMs), reviews);
+    }
+
+    /** For a node of 0.14.0, which does not tell its time. Its next word left after this echo, and so serves as its answer. */
+    synchronized void hearEcho(int node, long askedAtMs) {
+        echoAskedAtMs.put(node, askedAtMs);
     }
 
     private void take(int node, ClockNews news, long offsetMs, long measuredInReview) {

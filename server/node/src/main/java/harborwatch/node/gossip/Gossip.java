@@ -322,7 +322,9 @@ public final class Gossip {
     private void askTheTime(int node) {
         long askedAtMs = monotonicMs.getAsLong();
         var _ = peers.request(node, CLOCK, ByteBuffer.allocate(0), DOWN_AFTER_MS)
-                .thenAccept(answer -> clock.hearAnswer(node, ClockNews.read(new ByteReader(answer)), askedAtMs));
+                .thenAccept(answer -> clock.hearAnswer(node, ClockNews.read(new ByteReader(answer)), askedAtMs))
+                .exceptionallyCompose(_ -> peers.request(node, ECHO, ByteBuffer.allocate(0), ECHO_EVERY_MS)
+                        .thenRun(() -> clock.hearEcho(node, askedAtMs)));
     }
 
     private boolean isStarved(int node) {

@@ -12,14 +12,19 @@ import harborwatch.node.FakeNetwork;
 import harborwatch.node.gossip.Heartbeat.Condition;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Directory.Leader;
+import harborwatch.stream.cluster.Lane;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class GossipTest {
     private static final List<Integer> NODES = List.of(1, 2, 3);
@@ -27,6 +32,26 @@ final class GossipTest {
     private final Map<Integer, Gossip> running = new TreeMap<>();
     private final FakeNetwork network = new FakeNetwork((_, to) -> running.containsKey(to));
     private long trueTimeMs = 1_799_100_000_000L;
+    private long clocksErrorMs;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksThatArePutRightAreFollowedAlsoBesideNodesThatDoNotTellTheirTime(boolean othersAreOlder) {
+        clocksErrorMs = 120_000;
+        NODES.forEach(this::start);
+        for (int older : othersAreOlder ? List.of(2, 3) : List.<Integer>of()) {
+            network.peersOf(older)
+                    .respond(
+                            Lane.HEARTBEAT.channel("clock"),
+                            (_, _) -> CompletableFuture.failedFuture(new IOException("not ready")));
+        }
+        pass(1000);
+
+        clocksErrorMs = 0;
+        pass(1000);
+
+        assertThat(node(1).clock().nowMs()).isBetween(trueTimeMs, trueTimeMs + Gossip.BEAT_EVERY_MS);
+    }
 
     @Test
     void aNewLeaderIsKnownAtOnceAndAWokenOldOneIsIgnored() {
@@ -256,7 +281,7 @@ final class GossipTest {
                         () -> others,
                         copy,
                         ClusterLevel.unsaved(Levels.OWN),
-                        () -> trueTimeMs,
+                        () -> trueTimeMs + clocksErrorMs,
                         () -> trueTimeMs - bootMs));
     }
 }
