@@ -15,4 +15,7 @@ It uses the idle direction of the connection for forwarded reports, and has its 
 **What was not enough.** With only that, the open view still fell 2.4 s behind. A link that has never been filled is taken to hold 4 MB, so the whole snapshot went into the socket, and the other connections lost packets to it.
 Replies now start with 256 kB after a rest, and grow as far as their marks come in time. The view then stayed within 1.0 s, against 0.7 s with no snapshot.
 
+Beside a playback, an export and a backup, the open view stayed within 1.4 s. But a pan to a new harbor took up to 6.4 s, since its snapshots waited behind their answers.
+So the picture's and the alerts' replies have a share of their own too, between news and bulk (`PeerLinksTest.aSnapshotPassesAnExportThatHasBegun`). That takes a third stream of pieces, which a node offers in its greeting.
+
 **The cost.** On a wide link, the first large reply after a rest takes about two round trips more. Where a cut link is bridged by a third node, news still travels as bulk on the second hop.

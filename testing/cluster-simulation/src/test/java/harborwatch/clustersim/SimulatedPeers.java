@@ -61,7 +61,10 @@ final class SimulatedPeers implements Peers {
             var _ = responder
                     .onRequest(self(), request)
                     .whenComplete((bytes, failure) -> other.send(
-                            Wires.Kind.PEER, self(), sizeOf(lane, bytes, Traffic::ofReply, reply), receiver -> {
+                            Wires.Kind.PEER,
+                            self(),
+                            sizeOf(lane, bytes, (its, size) -> Traffic.ofReply(its, size, false), reply),
+                            receiver -> {
                                 if (receiver.equals(process)) {
                                     var _ = failure == null
                                             ? reply.complete(bytes)

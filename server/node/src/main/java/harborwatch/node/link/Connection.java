@@ -13,6 +13,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,12 +85,14 @@ final class Connection implements Loop.Handler {
     private volatile boolean isClosingSoon;
 
     private final FrameReader frames = new FrameReader(this::dispatch);
-    private final FrameReader pieces = new FrameReader(this::dispatch);
-    private final FrameReader replyPieces = new FrameReader(this::dispatch);
+    private final List<FrameReader> pieces = Stream.generate(() -> new FrameReader(this::dispatch))
+            .limit(Frame.STREAMS_OF_PIECES)
+            .toList();
     private final Crawl crawl = new Crawl(System.nanoTime());
     private volatile boolean isAmidAFrame;
     private volatile boolean isAmidAReply;
     private volatile boolean knowsPieces;
+    private volatile int streamsOfPieces;
 
     Connection(SocketChannel socket, SslContext side, Loop loop, Owner owner) throws IOException {
         this.socket = socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -153,6 +156,15 @@ final class Connection implements Loop.Handler {
         knowsPieces = knows;
     }
 
+    /** Whether the peer can join the pieces of this kind apart from the others'. */
+    boolean hasStreamFor(Traffic traffic) {
+        return traffic.streamOfPieces() < streamsOfPieces;
+    }
+
+    void setStreamsOfPieces(int count) {
+        streamsOfPieces = count;
+    }
+
     boolean isOpen() {
         return !closing.get();
     }
@@ -198,24 +210,26 @@ final class Connection implements Loop.Handler {
         }
     }
 
-    /** The {@code way} gets the request, and returns false if it dropped it. */
-    CompletableFuture<ByteBuffer> request(String name, ByteBuffer body, long timeoutMs, Predicate<Outgoing> way) {
+    CompletableFuture<ByteBuffer> request(
+            String name, ByteBuffer body, long timeoutMs, Traffic traffic, LinkBudget budget) {
         long id = lastRequest.incrementAndGet();
         var reply = new CompletableFuture<ByteBuffer>();
         awaited.put(id, reply);
         var _ = reply.whenComplete((_, _) -> awaited.remove(id));
         failAfter(timeoutMs, id, reply, LONGEST_OVERDUE.toMillis());
         if (!canSend()
-                || !way.test(
-                        new Outgoing(this, new Frame(Frame.Kind.REQUEST, id, name, body), () -> !reply.isDone()))) {
+                || !budget.add(
+                        traffic,
+                        new Outgoing(
+                                this, new Frame(Frame.Kind.REQUEST, id, name, body), traffic, () -> !reply.isDone()))) {
             reply.completeExceptionally(new IOException("the link to node " + peer + " is down or full"));
         }
         return reply;
     }
 
     /** For the reply to a request that has come here. */
-    Outgoing reply(Frame frame) {
-        return new Outgoing(this, frame, () -> !cancelled.contains(frame.request()));
+    Outgoing reply(Frame frame, Traffic traffic) {
+        return new Outgoing(this, frame, traffic, () -> !cancelled.contains(frame.request()));
     }
 
     /** See {@link LinkBudget.Load#mark}. The task runs on the loop. */
@@ -343,10 +357,14 @@ final class Connection implements Loop.Handler {
         } while (again && isOpen());
         identify();
         isAmidAFrame = frames.isAmidAFrame() || tls.hasUnreadBytes();
-        isAmidAReply = replyPieces.isAmidAFrame();
+        isAmidAReply = isAmidPiecesOf(Traffic.REPLIES) || isAmidPiecesOf(Traffic.CATCHING_UP);
         if (peer != 0) {
             heardAtNs = System.nanoTime();
         }
+    }
+
+    private boolean isAmidPiecesOf(Traffic traffic) {
+        return pieces.get(traffic.streamOfPieces()).isAmidAFrame();
     }
 
     private void identify() throws IOException {
@@ -382,7 +400,7 @@ final class Connection implements Loop.Handler {
                 }
             }
             case HELLO, MESSAGE, SHUT_OUT, ID_TAKEN, OVERDUE -> owner.onFrame(this, frame);
-            case PIECE -> (frame.request() == Frame.REPLY_PIECES ? replyPieces : pieces).take(frame.body());
+            case PIECE -> pieces.get((int) frame.request()).take(frame.body());
             case CANCEL -> cancelled.add(frame.request());
             case PING -> {}
         }

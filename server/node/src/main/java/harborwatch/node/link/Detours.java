@@ -171,6 +171,12 @@ public final class Detours implements Peers {
         direct.respond(channel, responder);
     }
 
+    @Override
+    public void respondToReaders(String channel, Responder responder) {
+        responders.put(channel, responder);
+        direct.respondToReaders(channel, responder);
+    }
+
     private void pass(Lane lane, ByteBuffer bytes) {
         Envelope envelope = Envelope.decode(bytes);
         Listener listener = listeners.get(envelope.channel());

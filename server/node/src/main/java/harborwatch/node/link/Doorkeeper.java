@@ -42,7 +42,7 @@ final class Doorkeeper {
     ByteBuffer greeting() {
         ByteWriter out = origin.write(new ByteWriter());
         level.supported().write(out.putVarint(level.get()));
-        return out.view();
+        return out.putVarint(Frame.STREAMS_OF_PIECES).view();
     }
 
     /** True if that is news. */
@@ -100,6 +100,8 @@ final class Doorkeeper {
         }
         mismatches.remove(node);
         connection.setKnowsPieces(offered.highest() >= Levels.FOURTH);
+        // 0.14.0 has two, and does not say so.
+        connection.setStreamsOfPieces(in.remaining() > 0 ? in.getVarintAsInt() : 2);
         // A blank node learns the founding from this greeting, and calls again.
         return own.founding().equals(theirs.founding());
     }

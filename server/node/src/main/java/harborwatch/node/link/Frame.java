@@ -21,8 +21,8 @@ record Frame(int version, Kind kind, long request, String channel, List<ByteBuff
     /** About what a frame costs beyond its body, in memory or on the wire. */
     static final int OVERHEAD_BYTES = 128;
 
-    /** The {@code request} of the pieces of a reply. Those of one other frame may lie between them. */
-    static final int REPLY_PIECES = 1;
+    /** How many frames may be on their way in pieces at once. A piece's {@code request} is its stream. */
+    static final int STREAMS_OF_PIECES = 3;
 
     static final Frame PING = new Frame(Kind.PING, 0, "");
     static final Frame SHUT_OUT = new Frame(Kind.SHUT_OUT, 0, "");

@@ -61,11 +61,18 @@ public final class LinkBudget {
 
     private static final class Account {
         final Deque<Load> waiting = new ArrayDeque<>();
+        final boolean startsSlowly;
         boolean isFirstBegun;
         long waitingBytes;
         long underWayBytes;
         long unmarkedBytes;
         long markedAtMs;
+        /** What its own marks have shown to arrive in time. */
+        long provenBytes = FIRST_REPLIES_BYTES;
+
+        Account(Traffic traffic) {
+            startsSlowly = traffic.comesInBursts();
+        }
     }
 
     private final class Mark implements Runnable {
@@ -95,12 +102,10 @@ public final class LinkBudget {
 
     private final LongSupplier monotonicMs;
     private final List<Account> accounts =
-            Arrays.stream(Traffic.values()).map(_ -> new Account()).toList();
+            Arrays.stream(Traffic.values()).map(Account::new).toList();
     private final Account logs = accounts.get(Traffic.LOGS.ordinal());
-    private final Account replies = accounts.get(Traffic.REPLIES.ordinal());
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long windowBytes = FIRST_WINDOW_BYTES;
-    private long repliesWindowBytes = FIRST_REPLIES_BYTES;
     private long underWayBytes;
     private long arrivedBytes;
     private long pathMs = LONGEST_PATH_MS;
@@ -134,10 +139,8 @@ public final class LinkBudget {
         if (account.waitingBytes > MOST_WAITING_BYTES || (traffic == Traffic.RENEWED && !hasRoom(traffic))) {
             return false;
         }
-        if (account.equals(replies)
-                && account.underWayBytes == 0
-                && monotonicMs.getAsLong() - account.markedAtMs > RESTED_AFTER_MS) {
-            repliesWindowBytes = FIRST_REPLIES_BYTES;
+        if (account.underWayBytes == 0 && monotonicMs.getAsLong() - account.markedAtMs > RESTED_AFTER_MS) {
+            account.provenBytes = FIRST_REPLIES_BYTES;
         }
         account.waiting.add(load);
         account.waitingBytes += load.bytesLeft();
@@ -204,7 +207,7 @@ public final class LinkBudget {
 
     /** The most that one kind may have under way, even if no other has any. */
     private long ownWindowBytes(Account account) {
-        return account.equals(replies) ? Math.min(trustedBytes(account), repliesWindowBytes) : trustedBytes(account);
+        return account.startsSlowly ? Math.min(trustedBytes(account), account.provenBytes) : trustedBytes(account);
     }
 
     /** Without ghosts, ships near an edge are shown twice. So what is renewed has twice the share of the others. */
@@ -293,9 +296,7 @@ public final class LinkBudget {
             tightSinceMs = nowMs - lateAtMs >= REMEMBERED_MS ? nowMs : tightSinceMs;
             lateAtMs = nowMs;
         }
-        if (mark.account.equals(replies)) {
-            repliesWindowBytes = Math.max(isInTime ? repliesWindowBytes : LEAST_WINDOW_BYTES, inTime);
-        }
+        mark.account.provenBytes = Math.max(isInTime ? mark.account.provenBytes : LEAST_WINDOW_BYTES, inTime);
         if (isInTime) {
             windowBytes = Math.max(windowBytes, inTime);
             lateSinceMs = Long.MAX_VALUE;

@@ -10,11 +10,13 @@ import java.util.function.BooleanSupplier;
 final class Outgoing implements LinkBudget.Load {
     private final Connection connection;
     private final Frame frame;
+    private final int stream;
     private final BooleanSupplier isWanted;
     private final Queue<ByteBuffer> rest = new ArrayDeque<>(0);
     private int bytesLeft;
 
-    Outgoing(Connection connection, Frame frame, BooleanSupplier isWanted) {
+    Outgoing(Connection connection, Frame frame, Traffic traffic, BooleanSupplier isWanted) {
+        stream = traffic.streamOfPieces();
         this.connection = connection;
         this.frame = frame;
         this.isWanted = isWanted;
@@ -52,7 +54,6 @@ final class Outgoing implements LinkBudget.Load {
             }
         }
         bytesLeft = rest.isEmpty() ? 0 : bytesLeft - bytes;
-        int stream = frame.kind() == Frame.Kind.REPLY || frame.kind() == Frame.Kind.FAILURE ? Frame.REPLY_PIECES : 0;
         if (!connection.send(new Frame(Frame.VERSION, Frame.Kind.PIECE, stream, "", piece))) {
             // The pieces that follow would be joined wrongly.
             connection.closeSoon();

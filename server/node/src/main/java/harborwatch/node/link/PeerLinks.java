@@ -70,6 +70,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
     private final Doorkeeper doorkeeper;
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
+    private final Set<String> readersChannels = ConcurrentHashMap.newKeySet();
     private final LongAdder dropped = new LongAdder();
     private final Map<String, LongAdder> sentBytes = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> sentToNode = new ConcurrentHashMap<>();
@@ -339,7 +340,7 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
                 () -> lane != Lane.FORWARD || System.nanoTime() - sentAtNs < FORWARDED_WITHIN.toNanos();
         if (connection != null
                 && connection.canSend()
-                && budget(node).add(traffic, new Outgoing(connection, frame, isWanted))) {
+                && budget(node).add(traffic, new Outgoing(connection, frame, traffic, isWanted))) {
             count(node, channel, frame);
         } else {
             dropped.increment();
@@ -417,13 +418,18 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         Connection connection = connection(node, lane);
         return connection == null
                 ? CompletableFuture.failedFuture(new IOException("the link to node " + node + " is down"))
-                : connection.request(
-                        channel, request, timeoutMs, frame -> budget(node).add(traffic, frame));
+                : connection.request(channel, request, timeoutMs, traffic, budget(node));
     }
 
     @Override
     public void respond(String channel, Responder responder) {
         responders.put(channel, responder);
+    }
+
+    @Override
+    public void respondToReaders(String channel, Responder responder) {
+        readersChannels.add(channel);
+        respond(channel, responder);
     }
 
     @Override
@@ -548,12 +554,15 @@ public final class PeerLinks implements LogLinks, AutoCloseable {
         private void reply(Connection connection, Frame request) {
             int node = connection.peer();
             Lane lane = connection.lane();
+            boolean isForReaders =
+                    readersChannels.contains(request.channel()) && connection.hasStreamFor(Traffic.CATCHING_UP);
             var _ = answer(node, request.channel(), request.body())
                     .thenApply(reply -> new Frame(Frame.Kind.REPLY, request.request(), "", reply))
                     .exceptionally(failure -> Frame.failure(request.request(), failure))
                     .thenAccept(reply -> {
                         count(node, request.channel(), reply);
-                        budget(node).add(Traffic.ofReply(lane, reply.bodyBytes()), connection.reply(reply));
+                        Traffic traffic = Traffic.ofReply(lane, reply.bodyBytes(), isForReaders);
+                        budget(node).add(traffic, connection.reply(reply, traffic));
                     });
         }
     }

@@ -13,6 +13,8 @@ public enum Traffic {
     FORWARD,
     /** The answers that live screens and streams wait for. */
     NEWS,
+    /** The snapshots and backlogs that new screens and streams wait for. */
+    CATCHING_UP,
     BULK,
     /** Apart from the other bulk, which would otherwise wait for a checkpoint's copy. */
     REPLIES;
@@ -24,12 +26,27 @@ public enum Traffic {
         return bytes <= SMALL_BYTES ? SMALL : of(lane);
     }
 
-    public static Traffic ofReply(Lane lane, int bytes) {
+    /** For readers, see {@link harborwatch.stream.cluster.Peers#respondToReaders}. */
+    public static Traffic ofReply(Lane lane, int bytes, boolean isForReaders) {
         return switch (ofRequest(lane, bytes)) {
             case SMALL -> SMALL;
             case LOGS -> LOGS;
             case FORWARD -> NEWS;
-            default -> REPLIES;
+            default -> isForReaders ? CATCHING_UP : REPLIES;
+        };
+    }
+
+    /** Whether it comes all at once, after a rest. */
+    boolean comesInBursts() {
+        return this == CATCHING_UP || this == REPLIES;
+    }
+
+    /** Frames of two kinds may be on their way in pieces at once. A connection joins each stream's pieces apart. */
+    int streamOfPieces() {
+        return switch (this) {
+            case NEWS, REPLIES -> 1;
+            case CATCHING_UP -> 2;
+            default -> 0;
         };
     }
 

@@ -126,10 +126,10 @@ class LinkBudgetTest {
     @Test
     void newsPassesASnapshotThoughItNeedsHalfOfTheLink() {
         narrow();
-        Load snapshot = add(Traffic.ofReply(Lane.BULK, 20 << 20), 20 << 20);
+        Load snapshot = add(Traffic.ofReply(Lane.BULK, 20 << 20, true), 20 << 20);
 
         for (int page = 0; page < 20; page++) {
-            Load news = add(Traffic.ofReply(Lane.FORWARD, 200 * NARROW), 200 * NARROW);
+            Load news = add(Traffic.ofReply(Lane.FORWARD, 200 * NARROW, true), 200 * NARROW);
             run(400, () -> {});
             assertThat(news.bytesLeft).isZero();
         }

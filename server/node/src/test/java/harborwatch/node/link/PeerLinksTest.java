@@ -156,6 +156,33 @@ final class PeerLinksTest {
     }
 
     @Test
+    void aSnapshotPassesAnExportThatHasBegun() throws Exception {
+        Address address = freeAddress();
+        PeerLinks replica = start(credentials(1), address);
+        PeerLinks asker = start(credentials(2), freeAddress());
+        byte[] large = new byte[24 << 20];
+        new Random(3).nextBytes(large);
+        replica.respond("export", (_, _) -> CompletableFuture.completedFuture(ByteBuffer.wrap(large)));
+        replica.respondToReaders(
+                CHANNEL, (_, _) -> CompletableFuture.completedFuture(ByteBuffer.wrap(large, 1, 1 << 20)));
+        asker.connect(1, address);
+        await(() -> asker.isConnected(1) && replica.isConnected(2));
+        CompletableFuture<ByteBuffer> export;
+        CompletableFuture<ByteBuffer> snapshot;
+        CompletableFuture<Boolean> wasFirst;
+
+        try (var _ = asker.burst()) {
+            export = asker.request(1, "export", text(""), TIMEOUT_MS);
+            snapshot = asker.request(1, CHANNEL, text(""), TIMEOUT_MS);
+            wasFirst = snapshot.thenApply(_ -> !export.isDone());
+        }
+
+        assertThat(wasFirst.get()).isTrue();
+        assertThat(snapshot.get().mismatch(ByteBuffer.wrap(large, 1, 1 << 20))).isEqualTo(-1);
+        assertThat(export.get().mismatch(ByteBuffer.wrap(large))).isEqualTo(-1);
+    }
+
+    @Test
     void aMarkIsAnsweredThoughTheQueueIsFull() throws Exception {
         Address address = freeAddress();
         PeerLinks busy = start(credentials(1), address);

@@ -27,7 +27,7 @@ final class AlertRelay {
 
     AlertRelay(Loop loop) {
         this.loop = loop;
-        loop.context().peers().respond(Inquiry.CHANNEL, (_, request) -> {
+        loop.context().peers().respondToReaders(Inquiry.CHANNEL, (_, request) -> {
             var answer = new CompletableFuture<Stretch>();
             Inquiry inquiry = Inquiry.decode(request);
             loop.post(() -> waiting.add(new Waiting(inquiry, loop.nowMs() + HOLD_MS, answer)));

@@ -32,7 +32,7 @@ public final class Relay {
         loop = feeds.loop();
         this.feeds = feeds;
         this.viewFeeds = viewFeeds;
-        loop.context().peers().respond(Question.CHANNEL, (_, request) -> answer(Question.decode(request)));
+        loop.context().peers().respondToReaders(Question.CHANNEL, (_, request) -> answer(Question.decode(request)));
     }
 
     public void poll() {

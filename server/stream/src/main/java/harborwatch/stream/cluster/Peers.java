@@ -48,4 +48,9 @@ public interface Peers {
     }
 
     void respond(String channel, Responder responder);
+
+    /** For a channel that screens and streams catch up from. Its answers go before exports and copies, though after news. */
+    default void respondToReaders(String channel, Responder responder) {
+        respond(channel, responder);
+    }
 }
