@@ -10,9 +10,11 @@ import harborwatch.model.ByteWriter;
 import harborwatch.model.Condition;
 import harborwatch.model.Degrees;
 import harborwatch.model.Emergency;
+import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
+import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -577,6 +579,37 @@ final class PlaybackTest {
                 .join()
                 .orElseThrow();
         assertThat(trail.track().last().flags(0)).isEqualTo(flags);
+    }
+
+    @Test
+    @KnownBug("playback-by-identity-stops-unannounced")
+    void aPlaybackByIdentityHasAllItsTracksOrSaysThatItDoesNot() {
+        String identity = "mmsi:123456789";
+        for (int first = 1; first <= 2_000; first += 20) {
+            List<Ship> ships =
+                    IntStream.range(first, first + 20).mapToObj(Ship::new).toList();
+            for (Status status : List.of(Status.LIVE, Status.ENDED)) {
+                for (Ship ship : ships) {
+                    ship.lon = ship.id / 20.0;
+                    ship.heard = second;
+                    ship.become(status);
+                    TrackRows rows = node.shards.getFirst().updates;
+                    rows.setIdentity(rows.size() - 1, Identity.keyOf(identity), null);
+                }
+                tick();
+            }
+        }
+        while (second < 900) {
+            tick();
+        }
+
+        Playback played = node.history
+                .playback(Bbox.WORLD, List.of(identity), at(0), at(300), 1)
+                .join();
+
+        assertThat(played.coveredTo() < at(300) || played.tracks().size() == 2_000)
+                .as("%d tracks", played.tracks().size())
+                .isTrue();
     }
 
     /** Plots that the tracker has merged are stored, since their reports count for the survivor. */

@@ -121,6 +121,12 @@ class CasualtyRecordsTest {
         outlastsAFlood(call.toAlert(), 400, track -> "broken-" + track % sensors);
     }
 
+    @Test
+    @KnownBug("flood-costs-unacknowledged-casualty")
+    void norToOneThatNobodyHasAcknowledgedYet() {
+        outlastsAFlood(callOn(7, "dsc"), 400, track -> "broken-" + track % 500);
+    }
+
     private void outlastsAFlood(Alert real, int callsARound, LongFunction<String> sensorOf) {
         disks = new FakeDisks(registry, 3, 1 << 15);
         var calls = new ArrayList<Alert>(List.of(real));
