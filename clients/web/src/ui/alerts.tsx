@@ -161,7 +161,8 @@ function InHand() {
   const inHand = listed.value
     .filter(isInHand)
     .sort((one, other) => Number(mayBeCall(other)) - Number(mayBeCall(one)) || rankOf(one) - rankOf(other));
-  if (inHand.length === 0) return null;
+  // A lone row cannot be scrolled away, and the map needs the room.
+  if (inHand.length === 0 || listed.value.length === 1) return null;
   return (
     <ul class="in-hand" aria-label="Open emergencies">
       {inHand.map((alert) => (

@@ -79,9 +79,7 @@ test('a MAYDAY leads the PAN-PAN before it, and keeps its ship red until an offi
   await call({ sensor: 'dsc', identity: ship.identity, emergency: 'cancelled' });
   await soon(textOf(page, '.alarms')).toContain('stays until it is closed');
   expect(await textOf(page, '[data-fact=Emergency]')()).toBe('in distress');
-  expect(await isInSight(page.getByLabel('Open emergencies').getByRole('button', { name: 'now sinking' }))()).toBe(
-    true,
-  );
+  expect(await isInSight(page.locator('.alarms li', { hasText: 'now sinking' }))()).toBe(true);
 
   await click(page, 'Note or close…');
   await soon(textOf(page, 'dialog')).toContain('PAN-PAN engine trouble');
