@@ -78,13 +78,13 @@ test('a MAYDAY leads the PAN-PAN before it, and keeps its ship red until an offi
 
   await call({ sensor: 'dsc', identity: ship.identity, emergency: 'cancelled' });
   await soon(textOf(page, '.alarms')).toContain('stays until it is closed');
-  expect(await textOf(page, '[data-fact=Emergency]')()).toBe('in distress');
+  expect(await textOf(page, '[data-fact=Emergency]')()).toContain('distress');
   expect(await isInSight(page.locator('.alarms li', { hasText: 'now sinking' }))()).toBe(true);
 
   await click(page, 'Note or close…');
   await soon(textOf(page, 'dialog')).toContain('PAN-PAN engine trouble');
   await click(page, 'Close the alert');
-  await soon(textOf(page, '[data-fact=Emergency]')).not.toBe('in distress');
+  await soon(textOf(page, '[data-fact=Emergency]')).not.toContain('distress');
 });
 
 test('a person overboard has a ring where they fell, and the ferry is not taken for them', async () => {

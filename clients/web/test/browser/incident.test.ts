@@ -65,6 +65,7 @@ test('one button saves a bundle, whose page plays with no network', async () => 
   await player.getByRole('button', { name: 'noted: Lifeboat <i>out' }).click();
   await soon(textOf(player, 'figcaption')).toContain('30°00.000′N 020°00.000′E');
 
+  await click(player, 'Pause');
   await player.getByRole('button', { name: 'raised at 30°00.060′N 020°00.000′E: RAFT' }).click();
   await soon(() => player.locator('svg .call').allTextContents()).toEqual(['DISTRESS RAFT']);
   expect(await textOf(player, 'aside')()).toMatch(/240000904.*vhf heard that it was cancelled/);
