@@ -35,6 +35,7 @@ class AdminTest {
             delimiter = '|',
             value = {
                 "shard 4: its disk is new: it must catch up to entry 618 | 0",
+                "shard 4: checking its disk (and 1 more) | 0",
                 "shard 0: its disk is new: it must hear from nodes [1, 3, 4] what it may have missed (and 1 more) | 0",
                 "shard 4: its disk is new: it must catch up to entry 618, which no running replica has; start nodes [3] | 1"
             })
