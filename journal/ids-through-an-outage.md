@@ -78,6 +78,22 @@ In the replay, no setting kept 95% and passed under 0.2% of all ids. A wrong id 
 | 3,000 | 167 of 289 | 0 | 0 of 1,817 | The picture stood for 76 s, and the 30 s counted likewise. |
 | 3,000 | 257 of 291 | 0 | 2 of 1,828 | As it is now. The nodes served after 4 s, so this does not show what the new count gains. |
 
+## Ships that can have changed places
+
+Two boats abreast that change places give the reports of two that have held their courses, and the model chose the likelier. A wrong id is worse than a new one, so such a pair now gets new ids, with `formerly`.
+These are six runs of `tessaly` with 3,000 objects, half with a backlog, and 10,741 ids.
+
+| no id goes on if | steady kept, % | all ids passed |
+| --- | --- | --- |
+| As before | 95.5 | 11 |
+| A consort is within 250 m | 81.8 | 7 |
+| One is over 40 m abeam | 85.3 | 8 |
+| One is over 100 m abeam | 88.8 | 11 |
+| The odds are under 2,000, for 200 | 93.3 | 8 |
+| Both can have steered to the other's place at their own speed, within 18% (kept) | 92.7 | 11 |
+
+The last costs 0.5% with a backlog and 5% with none. It spares none of the simulator's passed ids, whose ships never change places on purpose. No row comes near zero: only keeping no id where another ship can have come does, as 0.13.0 did.
+
 ## What is left
 
 - Most ids that pass are those of ships that turned, while another came to their place. [No rule can tell](bugs/id-passes-to-neighbour-after-a-gap.md).

@@ -3,11 +3,11 @@
 - State: open
 - Kind: picture
 - Found by: a review of the journal
-- Test: `SteadyReportsTest.norIfTwoHaveChangedPlaces`
+- Test: `SteadyReportsTest.norIfTheyHaveSpedUpToDoSo`
 
 Ships that hold their course [keep their ids through an outage](../ids-through-an-outage.md). One that has come to where a neighbour's course leads, and moves as that did, gives the
 reports that the neighbour would have given. So a little under one id in a thousand passes to another ship, mostly from one that has turned. Up to 0.13.0 none did, and none was kept.
-The test has two boats that change places, which no rule that keeps ids can tell. A whole line that moves over by one place [is now noticed](../ids-through-an-outage.md#the-second-model).
+Two ships in company that can have changed places at their own speed [now get new ids](../ids-through-an-outage.md#ships-that-can-have-changed-places). The test has two that sped up to do so, which no rule that keeps ids can tell. A whole line that moves over by one place [is now noticed](../ids-through-an-outage.md#the-second-model).
 
 Earlier fixes each left some of this too:
 

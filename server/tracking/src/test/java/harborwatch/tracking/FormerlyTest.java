@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is still said of a ship that has gone dark, or has been lost and found again. */
 class FormerlyTest {
@@ -67,38 +66,48 @@ class FormerlyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0, 5})
-    void afterAnOutageShipsAtRestEachNameTheirOwnIdsForAWhileAndOthersKeepThem(double speedMps) {
+    @CsvSource({"0,180,false", "5,180,false", "5,400,true"})
+    void afterAnOutageShipsThatMayHaveChangedPlacesEachNameTheirOwnIdsAndOthersKeepThem(
+            double speedMps, double apartM, boolean keepsIds) {
         IntConsumer traffic = second -> {
             for (int ship = 0; ship < 4; ship++) {
-                plot(second, speedMps * second, 180 * ship);
+                plot(second, speedMps * second, apartM * ship);
             }
         };
         desk.play(0, 60, traffic);
         var before = new HashMap<Integer, String>();
         for (int ship = 0; ship < 4; ship++) {
-            before.put(ship, TrackRows.idText(desk.picture.rows().id(rowNear(speedMps * 59, 180 * ship))));
+            before.put(ship, TrackRows.idText(desk.picture.rows().id(rowNear(speedMps * 59, apartM * ship))));
         }
         desk.failOver(100_000);
 
         desk.play(160, 190, traffic);
         TrackRows rows = desk.picture.rows();
         before.forEach((ship, id) -> {
-            int row = rowNear(speedMps * 189, 180 * ship);
-            assertThat(speedMps == 0 ? rows.formerly(row) : TrackRows.idText(rows.id(row)))
+            int row = rowNear(speedMps * 189, apartM * ship);
+            assertThat(keepsIds ? TrackRows.idText(rows.id(row)) : rows.formerly(row))
                     .isEqualTo(id);
         });
 
         desk.play(190, 520, traffic);
         assertThat(desk.liveRows())
                 .hasSize(4)
-                .allMatch(row -> desk.picture.rows().formerly(row) == null);
+                .allMatch(row -> keepsIds == (desk.picture.rows().formerly(row) == null));
     }
 
     /** An officer's note stays on the old id, so the console finds it only while the ship has that id or names it. */
     @Test
-    @KnownBug("notes-are-lost-with-formerly")
     void sevenMinutesAfterAnOutageAShipAtAnchorStillLeadsToItsOldId() {
+        assertAShipAtAnchorLeadsToItsFirstIdAfter(1);
+    }
+
+    @Test
+    @KnownBug("notes-are-lost-after-two-new-ids")
+    void soItDoesAfterASecondOutage() {
+        assertAShipAtAnchorLeadsToItsFirstIdAfter(2);
+    }
+
+    private void assertAShipAtAnchorLeadsToItsFirstIdAfter(int outages) {
         IntConsumer traffic = second -> {
             for (int ship = 0; ship < 4; ship++) {
                 plot(second, 0, 180 * ship);
@@ -107,8 +116,10 @@ class FormerlyTest {
         desk.play(0, 60, traffic);
         String before = TrackRows.idText(desk.picture.rows().id(rowNear(0, 0)));
 
-        desk.failOver(100_000);
-        desk.play(160, 580, traffic);
+        for (int outage = 0; outage < outages; outage++) {
+            desk.failOver(100_000);
+            desk.play(160, 580, traffic);
+        }
 
         TrackRows rows = desk.picture.rows();
         assertThat(before).isIn(TrackRows.idText(rows.id(rowNear(0, 0))), rows.formerly(rowNear(0, 0)));

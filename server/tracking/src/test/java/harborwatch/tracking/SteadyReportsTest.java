@@ -165,13 +165,22 @@ class SteadyReportsTest {
     }
 
     /** Each is where the other's course leads, and moves as that did. */
-    @KnownBug("id-passes-to-neighbour-after-a-gap")
     @Test
     void norIfTwoHaveChangedPlaces() {
+        assertNoIdPassesAsTwoChangePlaces(200);
+    }
+
+    @KnownBug("id-passes-to-neighbour-after-a-gap")
+    @Test
+    void norIfTheyHaveSpedUpToDoSo() {
+        assertNoIdPassesAsTwoChangePlaces(400);
+    }
+
+    private void assertNoIdPassesAsTwoChangePlaces(double apartM) {
         IntConsumer traffic = second -> {
             double eastM = 6e-3 * (desk.nowMs - Desk.START_MS);
             for (int boat = 0; boat < 2; boat++) {
-                desk.report("radar", eastM + noise(5), 200 * (second < 40 ? boat : 1 - boat) + noise(5));
+                desk.report("radar", eastM + noise(5), apartM * (second < 40 ? boat : 1 - boat) + noise(5));
             }
         };
         desk.play(0, 40, traffic);

@@ -97,6 +97,28 @@ final class UnseenCasualtyTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,50", "3,50", "3,200"})
+    void twoCasualtiesThatHaveLainAlongsideEachHaveAnAlarmOnceTheyPart(double speedMps, int togetherS) {
+        forEachSeed(seed -> {
+            int partS = 120 + togetherS;
+            scan(0, partS + 60, second -> {
+                double apartM = Math.min(300, 5 * Math.max(120 - second, second - partS));
+                casualty(speedMps, second);
+                if (apartM > 15) {
+                    plot(speedMps * second, apartM);
+                    desk.signal(second == 40 ? Emergency.DISTRESS : Emergency.NONE);
+                }
+            });
+
+            double eastM = speedMps * (partS + 58);
+            assertThat(desk.alarms())
+                    .as("seed %d", seed)
+                    .anyMatch(row -> desk.missM(row, eastM, 0) < 50)
+                    .anyMatch(row -> desk.missM(row, eastM, 290) < 50);
+        });
+    }
+
     @Test
     void anEchoThatOnlyFadesNowAndThenRaisesNoSecondAlert() {
         forEachSeed(seed -> {

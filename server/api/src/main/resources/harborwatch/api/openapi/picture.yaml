@@ -226,7 +226,7 @@ components:
         heard: {type: integer, format: int64, description: 'When its transponder last reported, to the second, if within 36 hours of `time`.'}
         seen: {type: integer, format: int64, description: 'When a plot last saw it, to the second, if within 4 hours of `time`.'}
         parted: {type: boolean, description: Scans hold it here while its transponder says that it is elsewhere.}
-        formerly: {type: string, description: 'The identity, or for about five minutes the track, that it probably continues. It is withdrawn if that is found elsewhere, and is not in the binary stream or history.'}
+        formerly: {type: string, description: 'The identity or the track that it probably continues. It is withdrawn if that is found elsewhere, and is not in the binary stream or history.'}
         coasting: {type: boolean}
         identity_conflict: {type: boolean}
         emergency: {type: string}

@@ -102,6 +102,7 @@ public final class Casualties {
     public static boolean areApart(Track track, Track other) {
         if (track.doubts.isSecondPlace
                 || other.doubts.isSecondPlace
+                || (track.doubts.isOneOfTwo && other.doubts.isOneOfTwo)
                 || (isOverboard(track) && !track.hasIdentity() && isAShip(other))
                 || (isOverboard(other) && !other.hasIdentity() && isAShip(track))) {
             return true;

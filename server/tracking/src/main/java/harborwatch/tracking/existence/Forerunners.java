@@ -51,8 +51,7 @@ final class Forerunners {
 
     /** Call it at each review of one of our tracks. */
     void review(Track track) {
-        if (track.formerly != null
-                && (tracks.clock.nowMs() > track.formerly.untilMs() || isBelied(track, track.formerly))) {
+        if (track.formerly != null && isBelied(track, track.formerly)) {
             track.formerly = null;
         }
         if (!track.isPublishedLive() && tracks.clock.nowMs() - track.timeMs > Blindness.DOUBTFUL_MS) {
@@ -81,12 +80,7 @@ final class Forerunners {
         List<Lost> there = byTile.computeIfAbsent(tile, _ -> new ArrayList<>());
         if (there.size() < MOST_IN_A_TILE) {
             var lost = new Lost(
-                    track.id,
-                    Former.of(track, nowMs),
-                    Leap.lastSureCourse(track),
-                    track.timeMs,
-                    tile,
-                    tracks.clock.awakeMs());
+                    track.id, Former.of(track), Leap.lastSureCourse(track), track.timeMs, tile, tracks.clock.awakeMs());
             byId.put(track.id, lost);
             there.add(lost);
         }

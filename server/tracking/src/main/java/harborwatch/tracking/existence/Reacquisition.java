@@ -7,6 +7,7 @@ import harborwatch.tracking.pairs.Dormancy;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Former;
 import harborwatch.tracking.track.MadeGood;
 import harborwatch.tracking.track.Track;
@@ -58,6 +59,7 @@ public final class Reacquisition {
     // A ship in company may have moved over to a track that is this near to her course, and to her velocity.
     private static final double MOVED_OVER_M = 250;
     private static final double SAME_VELOCITY_MPS = 1.5;
+    private static final double SAME_SPEED_SHARE = 0.18;
     /** Of all the ships that a new track may be, the share that its own must have, however the others are explained. */
     private static final double LEAST_OWN_SHARE = 0.9;
 
@@ -100,6 +102,13 @@ public final class Reacquisition {
         Entrant(Track track, MadeGood motion) {
             this.track = track;
             this.motion = motion;
+        }
+
+        /** True if she can have come to where a new track began, at much her own speed. */
+        boolean mayHaveSteeredTo(Entrant newcomer) {
+            double runM = motion.speedMps() * (newcomer.track.birthMs - track.timeMs) * 1e-3;
+            double wayM = Course.of(newcomer.track).distanceTo(newcomer.track.birthMs, track.latE7, track.lonE7);
+            return Math.abs(wayM - runM) < SAME_SPEED_SHARE * runM;
         }
 
         /** A track whose filter is at odds with its trail may have gone from one ship to another. */
@@ -169,7 +178,22 @@ public final class Reacquisition {
                     && steadyShare > LEAST_STEADY_SHARE
                     && newcomer.isSettled()
                     && !(ship.mayBeDisplaced && newcomer.mayBeDisplaced)
+                    && !mayHaveChangedPlaces()
                     && !(ship.hasLooseEnd && newcomer.hasLooseEnd);
+        }
+
+        /** Two ships in company that can each have steered to the other's place give the same reports either way. */
+        private boolean mayHaveChangedPlaces() {
+            for (Entrant other : ship.company) {
+                Entrant consort = other.match;
+                if (consort != null
+                        && consort != ship
+                        && ship.mayHaveSteeredTo(other)
+                        && consort.mayHaveSteeredTo(newcomer)) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         /** True if the two have no other pairs to speak of, however those might be explained. */
@@ -392,7 +416,7 @@ public final class Reacquisition {
     }
 
     private void suggest(Track heir, @Nullable Track lost) {
-        Former former = lost == null ? null : Former.of(lost, clock.nowMs());
+        Former former = lost == null ? null : Former.of(lost);
         if (former != null && (heir.formerly == null || heir.formerly.key() != former.key())) {
             heir.formerly = former;
             changes.touch(heir);

@@ -57,6 +57,7 @@ final class SecondPlaces {
             // After a takeover, only the count of misses tells that scans had passed before.
             companion.missedMs = casualty.missesInARow < MISSES_TO_BE_GONE ? sensor.progressMs() : overdueMs + 1;
         }
+        noteOtherCasualty(casualty);
         SplitEcho split = companion.splitEcho;
         if (split != null) {
             if (split.noteNewest(casualty.sight) >= SINGLES_TO_JUDGE
@@ -69,6 +70,21 @@ final class SecondPlaces {
                 && !casualty.isFlying()
                 && Casualties.isLost(casualty, tracks.clock.nowMs())) {
             seek(casualty);
+        }
+    }
+
+    /** Two casualties that come alongside give one plot. If their tracks were merged, one of them would leave with no alarm. */
+    private void noteOtherCasualty(Track casualty) {
+        if (casualty.doubts.isOneOfTwo || casualty.isBeacon() || !casualty.isSeenAt(tracks.clock.nowMs())) {
+            return;
+        }
+        for (Track other : tracks.vicinity.of(casualty, COMPANION_M)) {
+            if (other.isInDistress()
+                    && Gaps.metresAt(casualty.timeMs, casualty, other) > AWAY_M
+                    && tracks.detections.timesResolved(casualty, other, Tuning.SETTLED_HITS) >= Tuning.CONVERGED_HITS) {
+                casualty.doubts.isOneOfTwo = true;
+                changes.touch(casualty);
+            }
         }
     }
 

@@ -267,7 +267,7 @@ public final class Rivalry {
         if (track.formerly == null
                 && succeeds(track, forerunner)
                 && forerunner.transponder.isOverdueAt(track.transponder.heardMs)) {
-            track.formerly = Former.of(forerunner, tracks.clock.nowMs());
+            track.formerly = Former.of(forerunner);
             changes.touch(track);
         }
     }

@@ -6,13 +6,14 @@ import harborwatch.model.Observations;
 import harborwatch.tracking.track.StatePiece;
 import harborwatch.tracking.track.Track;
 
-/** Of a track that is or just was in distress: whether it has company or is a second place, and the time of its last signal. */
+/** Of a track that is or just was in distress: what is known of the craft around it, and the time of its last signal. */
 final class AlarmNotes implements StatePiece {
     /** A track that calls alone have named may take a further call for this long. */
     private static final long KEPT_MS = Observations.MOST_SIGNAL_AGE_MS + 60_000;
 
     private static final int IN_COMPANY = 1;
     private static final int SECOND_PLACE = 2;
+    private static final int ONE_OF_TWO = 4;
 
     static boolean areKept(Track track) {
         return track.removal == null
@@ -22,7 +23,9 @@ final class AlarmNotes implements StatePiece {
     @Override
     public void write(Track track, ByteWriter out) {
         if (areKept(track)) {
-            out.putByte((track.hasCompany ? IN_COMPANY : 0) | (track.doubts.isSecondPlace ? SECOND_PLACE : 0));
+            out.putByte((track.hasCompany ? IN_COMPANY : 0)
+                    | (track.doubts.isSecondPlace ? SECOND_PLACE : 0)
+                    | (track.doubts.isOneOfTwo ? ONE_OF_TWO : 0));
             out.putVarint(track.distressMs);
         }
     }
@@ -34,6 +37,7 @@ final class AlarmNotes implements StatePiece {
         track.distressMs = isKept ? in.getVarint() : 0;
         track.hasCompany = track.isInDistress() && (flags & IN_COMPANY) != 0;
         track.doubts.isSecondPlace = track.isInDistress() && (flags & SECOND_PLACE) != 0;
+        track.doubts.isOneOfTwo = track.isInDistress() && (flags & ONE_OF_TWO) != 0;
         if (track.isInDistress()) {
             track.companion().togetherMs = track.timeMs;
         }

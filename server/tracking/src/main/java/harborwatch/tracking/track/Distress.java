@@ -34,6 +34,7 @@ public final class Distress {
     public static void set(Track track, Emergency emergency) {
         track.condition = Condition.with(track.condition, emergency);
         track.doubts.isSecondPlace &= emergency != Emergency.NONE;
+        track.doubts.isOneOfTwo &= emergency != Emergency.NONE;
         track.hasCompany &= emergency != Emergency.NONE;
     }
 }

@@ -50,6 +50,9 @@ public final class Doubts {
     /** It only marks where a casualty may be, which another track may show too; see {@code SecondPlaces}. */
     public boolean isSecondPlace;
 
+    /** It is in distress, and scans have seen it well apart from another that is. */
+    public boolean isOneOfTwo;
+
     /** Its mean velocity over half a minute, as its row last said; see {@code MadeGood}. Both are zero if that is not known. */
     public float madeGoodEastMps;
 

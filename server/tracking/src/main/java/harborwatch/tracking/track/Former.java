@@ -3,24 +3,18 @@ package harborwatch.tracking.track;
 import harborwatch.model.Identity;
 
 /**
- * What a track probably continues, where that cannot be vouched for.
+ * What a track probably continues, where that cannot be vouched for. It is kept as long as the track, since officers' notes stay on
+ * the old id.
  *
  * @param key a packed {@link Identity}, or else a track's id
- * @param untilMs until when it is published. An old id soon tells nobody anything, while a name does.
  */
-public record Former(long key, boolean isIdentity, long untilMs) {
-    private static final long ID_KEPT_MS = 300_000;
-
-    public static Former of(long key, boolean isIdentity, long nowMs) {
-        return new Former(key, isIdentity, isIdentity ? Long.MAX_VALUE : nowMs + ID_KEPT_MS);
-    }
-
+public record Former(long key, boolean isIdentity) {
     /** The name that a track was shown or suspected under, and else its id. */
-    public static Former of(Track track, long nowMs) {
+    public static Former of(Track track) {
         long identity = track.label == null ? track.identity : track.label.identity();
         if (identity != Identity.NONE && Identity.isPacked(identity)) {
-            return of(identity, true, nowMs);
+            return new Former(identity, true);
         }
-        return track.formerly != null && track.formerly.isIdentity ? track.formerly : of(track.id, false, nowMs);
+        return track.formerly != null && track.formerly.isIdentity ? track.formerly : new Former(track.id, false);
     }
 }
