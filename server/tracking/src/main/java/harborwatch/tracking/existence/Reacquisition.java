@@ -98,6 +98,10 @@ public final class Reacquisition {
         final List<Entrant> company = new ArrayList<>(0);
 
         boolean mayBeDisplaced;
+        /** It is one of a few that are surely each other's, though it is not known which is whose. */
+        boolean isAccountedFor;
+        /** The weights of its pairs with those. */
+        double accountedWeights;
 
         Entrant(Track track, MadeGood motion) {
             this.track = track;
@@ -178,12 +182,11 @@ public final class Reacquisition {
                     && steadyShare > LEAST_STEADY_SHARE
                     && newcomer.isSettled()
                     && !(ship.mayBeDisplaced && newcomer.mayBeDisplaced)
-                    && !mayHaveChangedPlaces()
                     && !(ship.hasLooseEnd && newcomer.hasLooseEnd);
         }
 
         /** Two ships in company that can each have steered to the other's place give the same reports either way. */
-        private boolean mayHaveChangedPlaces() {
+        boolean mayHaveChangedPlaces() {
             for (Entrant other : ship.company) {
                 Entrant consort = other.match;
                 if (consort != null
@@ -198,7 +201,7 @@ public final class Reacquisition {
 
         /** True if the two have no other pairs to speak of, however those might be explained. */
         boolean isLeftOver() {
-            return weight > ODDS_TO_HIDE * (1 + ship.weights + newcomer.weights - 2 * weight);
+            return !newcomer.isAccountedFor && weight > ODDS_TO_HIDE * (1 + ship.weights - ship.accountedWeights + newcomer.weights - newcomer.accountedWeights - 2 * weight);
         }
 
         double odds() {
@@ -258,6 +261,7 @@ public final class Reacquisition {
             Stream.concat(ships.stream(), newcomers.stream().filter(one -> one.track.isOnScreen()))
                     .filter(one -> one.match == null)
                     .forEach(Entrant::displaceCompany);
+            setConsortsAside(pairings);
             // On cold nodes, reports flow only some time after the workers are back. Most new tracks begin then.
             long reportsBackMs = newcomers.stream()
                     .mapToLong(one -> one.track.birthMs)
@@ -266,6 +270,19 @@ public final class Reacquisition {
                     .findFirst()
                     .orElse(0);
             pairings.forEach(one -> decide(one, reportsBackMs));
+        }
+    }
+
+    /** They get no ids, but must not stand in the way of finding a removed boat by elimination. */
+    private static void setConsortsAside(List<Pairing> pairings) {
+        for (Pairing one : pairings) {
+            if (!one.ship.track.isSuppressed() && one.isSure() && one.mayHaveChangedPlaces()) {
+                one.ship.isAccountedFor = one.newcomer.isAccountedFor = true;
+            }
+        }
+        for (Pairing one : pairings) {
+            one.ship.accountedWeights += one.newcomer.isAccountedFor ? one.weight : 0;
+            one.newcomer.accountedWeights += one.ship.isAccountedFor ? one.weight : 0;
         }
     }
 
@@ -371,6 +388,7 @@ public final class Reacquisition {
         boolean isSure = lost.isSuppressed()
                 ? pairing.isLeftOver() && mayBeItsBoat(heir, lost)
                 : pairing.isSure()
+                        && !pairing.ship.isAccountedFor
                         && heir.isOnScreen()
                         && Tracing.isUnderWay(lost)
                         && (heir.timeMs - reportsBackMs < VOUCHING_MS || isJustBack(heir, lost, VOUCHING_MS));
