@@ -94,6 +94,8 @@ These are six runs of `tessaly` with 3,000 objects, half with a backlog, and 10,
 
 The last costs 0.5% with a backlog and 5% with none. It spares none of the simulator's passed ids, whose ships never change places on purpose. No row comes near zero: only keeping no id where another ship can have come does, as 0.13.0 did.
 
+At first such ships stayed in the contest as unexplained, and an ended boat that had turned among them came back in `MusterTest`. They now count as accounted for.
+
 ## What is left
 
 - Most ids that pass are those of ships that turned, while another came to their place. [No rule can tell](bugs/id-passes-to-neighbour-after-a-gap.md).

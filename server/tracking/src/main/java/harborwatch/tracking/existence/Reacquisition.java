@@ -201,7 +201,15 @@ public final class Reacquisition {
 
         /** True if the two have no other pairs to speak of, however those might be explained. */
         boolean isLeftOver() {
-            return !newcomer.isAccountedFor && weight > ODDS_TO_HIDE * (1 + ship.weights - ship.accountedWeights + newcomer.weights - newcomer.accountedWeights - 2 * weight);
+            return !newcomer.isAccountedFor
+                    && weight
+                            > ODDS_TO_HIDE
+                                    * (1
+                                            + ship.weights
+                                            - ship.accountedWeights
+                                            + newcomer.weights
+                                            - newcomer.accountedWeights
+                                            - 2 * weight);
         }
 
         double odds() {
