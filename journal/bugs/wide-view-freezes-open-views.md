@@ -18,4 +18,4 @@ Replies now start with 256 kB after a rest, and grow as far as their marks come 
 Beside a playback, an export and a backup, the open view stayed within 1.4 s. But a pan to a new harbor took up to 6.4 s, since its snapshots waited behind their answers.
 So the picture's and the alerts' replies have a share of their own too, between news and bulk (`PeerLinksTest.aSnapshotPassesAnExportThatHasBegun`). That takes a third stream of pieces, which a node offers in its greeting.
 
-**The cost.** On a wide link, the first large reply after a rest takes about two round trips more. Where a cut link is bridged by a third node, news still travels as bulk on the second hop.
+**The cost.** On a wide link, the first large reply after a rest takes about two round trips more. Where a third node bridges a cut link, news and snapshots keep their shares on both hops. Beside 0.14.0 they are asked for twice.

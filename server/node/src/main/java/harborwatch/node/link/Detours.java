@@ -1,5 +1,6 @@
 package harborwatch.node.link;
 
+import com.google.common.base.Throwables;
 import harborwatch.control.topology.Lists;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -24,6 +26,10 @@ import java.util.stream.Collectors;
 public final class Detours implements Peers {
     private static final String REACH = Lane.HEARTBEAT.channel("reach");
     private static final String VIA = "via";
+    /** Its lane is that of news, on both hops. */
+    private static final String NEWS_VIA = Lane.FORWARD.channel(VIA);
+
+    private static final String READERS_VIA = "readers-via";
     private static final int VERSION = 1;
     private static final long SILENT_AFTER_MS = 700;
 
@@ -57,6 +63,7 @@ public final class Detours implements Peers {
     private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
     private final Map<String, Listener> listeners = new ConcurrentHashMap<>();
     private final Map<String, Responder> responders = new ConcurrentHashMap<>();
+    private final Set<String> readersChannels = ConcurrentHashMap.newKeySet();
     private volatile Map<Integer, Integer> relays = Map.of();
 
     public Detours(Peers direct, IntPredicate connected, LongSupplier monotonicMs) {
@@ -70,7 +77,9 @@ public final class Detours implements Peers {
         for (Lane lane : Lane.values()) {
             direct.listen(lane.channel(VIA), (_, bytes) -> pass(lane, bytes));
         }
-        direct.respond(VIA, (_, bytes) -> answer(bytes));
+        direct.respond(VIA, (_, bytes) -> answer(VIA, bytes));
+        direct.respond(NEWS_VIA, (_, bytes) -> answer(NEWS_VIA, bytes));
+        direct.respondToReaders(READERS_VIA, (_, bytes) -> answer(READERS_VIA, bytes));
     }
 
     /**
@@ -150,10 +159,10 @@ public final class Detours implements Peers {
     @Override
     public CompletableFuture<ByteBuffer> request(int node, String channel, ByteBuffer request, long timeoutMs) {
         Integer relay = relays.get(node);
+        String via = readersChannels.contains(channel) ? READERS_VIA : VIA;
         return relay == null
                 ? direct.request(node, channel, request, timeoutMs)
-                : direct.request(
-                        relay, VIA, new Envelope(self(), node, channel, timeoutMs, request).encode(), timeoutMs);
+                : requestThrough(relay, via, new Envelope(self(), node, channel, timeoutMs, request));
     }
 
     @Override
@@ -161,8 +170,17 @@ public final class Detours implements Peers {
         Integer relay = relays.get(node);
         return relay == null
                 ? direct.requestNews(node, channel, request, timeoutMs)
-                : direct.requestNews(
-                        relay, VIA, new Envelope(self(), node, channel, timeoutMs, request).encode(), timeoutMs);
+                : requestThrough(relay, NEWS_VIA, new Envelope(self(), node, channel, timeoutMs, request));
+    }
+
+    /** 0.14.0 knows only {@link #VIA}, as a relay or at the far end. What goes in the others only reads, so it may be asked twice. */
+    private CompletableFuture<ByteBuffer> requestThrough(int relay, String via, Envelope envelope) {
+        CompletableFuture<ByteBuffer> reply = direct.request(relay, via, envelope.encode(), envelope.timeoutMs());
+        return via.equals(VIA)
+                ? reply
+                : reply.exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof TimeoutException
+                        ? CompletableFuture.failedFuture(failure)
+                        : requestThrough(relay, VIA, envelope));
     }
 
     @Override
@@ -174,6 +192,7 @@ public final class Detours implements Peers {
     @Override
     public void respondToReaders(String channel, Responder responder) {
         responders.put(channel, responder);
+        readersChannels.add(channel);
         direct.respondToReaders(channel, responder);
     }
 
@@ -187,10 +206,10 @@ public final class Detours implements Peers {
         }
     }
 
-    private CompletableFuture<ByteBuffer> answer(ByteBuffer bytes) {
+    private CompletableFuture<ByteBuffer> answer(String via, ByteBuffer bytes) {
         Envelope envelope = Envelope.decode(bytes);
         if (envelope.to() != self()) {
-            return direct.request(envelope.to(), VIA, bytes, envelope.timeoutMs());
+            return direct.request(envelope.to(), via, bytes, envelope.timeoutMs());
         }
         Responder responder = responders.get(envelope.channel());
         return responder == null

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.node.FakeNetwork;
+import harborwatch.stream.cluster.Lane;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +42,29 @@ final class DetoursTest {
 
         assertThat(heard).containsExactly("1: storm");
         assertThat(UTF_8.decode(reply.join()).toString()).isEqualTo("hello 1");
+    }
+
+    /** Either the far end's bulk is stuck, or it runs 0.14.0. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newsAndSnapshotsPassBulkOnBothHopsOrElseGoAsBulk(boolean isOlder) {
+        nodes.forEach(node -> node.respondToReaders(
+                "ask", (from, _) -> CompletableFuture.completedFuture(UTF_8.encode("hello " + from))));
+        if (isOlder) {
+            for (String via : List.of(Lane.FORWARD.channel("via"), "readers-via")) {
+                network.peersOf(2).respond(via, (_, _) -> CompletableFuture.failedFuture(new IOException("not ready")));
+            }
+        } else {
+            network.peersOf(2).respond("via", (_, _) -> new CompletableFuture<>());
+        }
+        cuts.addAll(List.of("1>2", "2>1"));
+        passTwoSeconds();
+
+        var news = nodes.getFirst().requestNews(2, "ask", UTF_8.encode(""), 1000);
+        var snapshot = nodes.getFirst().request(2, "ask", UTF_8.encode(""), 1000);
+
+        assertThat(news).isCompletedWithValue(UTF_8.encode("hello 1"));
+        assertThat(snapshot).isCompletedWithValue(UTF_8.encode("hello 1"));
     }
 
     private void passTwoSeconds() {
