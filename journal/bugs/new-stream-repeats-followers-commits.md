@@ -16,4 +16,5 @@ A worker whose machine has yet to apply all that its log has committed no longer
 **Why the simulation missed it.** Its clients always resumed from a cursor, and the one test of new streams read on the worker's node. Every simulated log now checks that its leader commits first.
 That rule failed on the first seed. The new scene failed on four of its six.
 
-While a worker still runs 0.14.0, its followers of 0.14.0 commit early as before.
+While a worker still runs 0.14.0, its followers of 0.14.0 commit early as before. So a newer node does not believe it (`TestimonyTest`), and goes by the time of the cut.
+Until the upgrade ends, a stream that begins beside that worker's dead shard can therefore lack the reports that were in flight.

@@ -19,13 +19,15 @@ public record Testimony(List<Commit> newest, long ledEpoch) {
         return new ByteWriter()
                 .putBytes(Page.of(newest, 0).encode())
                 .putVarint(ledEpoch)
+                .putVarint(ledEpoch)
                 .view();
     }
 
-    /** 0.10.0 sends and reads only the page. */
+    /** The epoch comes twice. 0.14.0 sends only the first, and is not believed, since its followers may commit before it. */
     static Testimony decode(int shard, ByteBuffer bytes) {
         var in = new ByteReader(bytes);
         Page page = Page.read(in);
+        var _ = in.getVarint();
         return new Testimony(page.commits(shard, page.follows()), in.remaining() > 0 ? in.getVarint() : 0);
     }
 }
