@@ -8,6 +8,7 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.picture.view.TrackList;
 import harborwatch.picture.view.ViewQuery;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -101,6 +102,23 @@ class AreaViewTest {
         open.assertShows(cluster.world);
         fresh.assertShows(cluster.world);
         assertReadsExactly(cluster.node(4), square(0, 1));
+    }
+
+    @Test
+    @KnownBug("snapshot-over-ten-seconds-never-loads")
+    void aSnapshotThatTakesElevenSecondsFillsItsAreaInTheEnd() {
+        cluster.graceMs = 10_000;
+        var _ = new Screen(cluster.node(4), new ViewQuery(square(0, 0), true, true));
+        cluster.run(1_000);
+        cluster.slowToLoad.add(2);
+        var fresh = new Screen(cluster.node(4), new ViewQuery(square(0, 1), true, true));
+        cluster.run(2_500);
+
+        cluster.snapshotTakesMs = 11_000;
+        cluster.slowToLoad.clear();
+        cluster.run(40_000);
+
+        assertThat(fresh.frame.staleShards()).isEmpty();
     }
 
     @Test

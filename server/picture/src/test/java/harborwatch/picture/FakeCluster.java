@@ -59,6 +59,8 @@ final class FakeCluster implements Directory {
 
     /** How old a snapshot is when it has been sent. */
     long snapshotTakesMs;
+    /** How much longer an asker waits, as it does while its answer is arriving. */
+    long graceMs;
 
     private final List<Node> nodes = new ArrayList<>();
     private final PriorityQueue<Event> events =
@@ -279,7 +281,7 @@ final class FakeCluster implements Directory {
             }
             var result = new CompletableFuture<ByteBuffer>();
             var _ = result.thenAccept(reply -> answeredBytes += to == id ? 0 : reply.remaining());
-            after(timeoutMs, () -> result.completeExceptionally(new TimeoutException()));
+            after(timeoutMs + graceMs, () -> result.completeExceptionally(new TimeoutException()));
             if (to == id || !(isCutOff || node(to).isCutOff)) {
                 after(random.nextInt(5), () -> {
                     var _ = Objects.requireNonNull(node(to).responders.get(channel))
