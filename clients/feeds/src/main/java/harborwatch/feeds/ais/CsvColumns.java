@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -91,6 +93,10 @@ final class CsvColumns {
             Column.HEADING,
             Column.ALTITUDE);
 
+    /** A row has one time, and an emergency must sound whoever has it. */
+    private static final ImmutableSet<Column> ALWAYS_READ =
+            ImmutableSet.of(Column.TIME, Column.DATE, Column.SQUAWK, Column.EMERGENCY);
+
     /** Read only for lack of a better heading, since they may as well hold an account or a type of aircraft. */
     private static final ImmutableMap<Column, String> VAGUE_IDENTITIES =
             ImmutableMap.of(Column.MMSI, "userid", Column.ICAO, "icao");
@@ -131,7 +137,7 @@ final class CsvColumns {
     private final List<String> headings;
     /** The headings without brackets, in lower case and without punctuation. */
     private final List<String> names;
-    /** What the headings that may be read begin with. */
+    /** What the headings of the place begin with, if the row has another's too. */
     private String onlyOwner = "";
 
     private final char separator;
@@ -154,42 +160,67 @@ final class CsvColumns {
         String subject = IDENTITY_ONWARDS
                 .matcher(plain(heading(has(Column.MMSI) ? Column.MMSI : Column.ICAO)))
                 .replaceFirst("");
+        onlyOwner = isGivenTwice(Column.LAT, subject) ? subject : "";
         // A ship's log of what she hears has her own place and speed beside each target's.
-        boolean hasTwoCraft = fieldsLike(Column.LAT)
-                        .mapToObj(field -> names.get(field).startsWith(subject))
-                        .distinct()
-                        .count()
-                > 1;
-        onlyOwner = hasTwoCraft ? subject : "";
+        boolean hasTwoCraft = !onlyOwner.isEmpty()
+                && (subject.equals("target")
+                        || isGivenTwice(Column.SPEED, subject)
+                        || isGivenTwice(Column.COURSE, subject));
+        Predicate<Column> mayBeAnothers = column -> hasTwoCraft && !ALWAYS_READ.contains(column);
         for (Column column : Column.values()) {
             if (!VAGUE_IDENTITIES.containsKey(column)) {
-                find(column, name -> name.startsWith(subject) ? name.substring(subject.length()) : "");
-                if (!hasTwoCraft || column == Column.TIME || column == Column.DATE) {
+                if (column != Column.TIME && column != Column.DATE) {
+                    find(
+                            column,
+                            name -> name.startsWith(subject) && isTelling(name) && !subject.isEmpty()
+                                    ? name.substring(subject.length())
+                                    : "");
+                }
+                if (!mayBeAnothers.test(column)) {
                     find(column, name -> name);
                     find(column, CsvColumns::withoutOwner);
                 }
             }
         }
+        Function<Column, String> owned = column -> mayBeAnothers.test(column) ? "(?=" + subject + ")" : "";
         for (Column column : List.of(Column.SQUAWK, Column.EMERGENCY, Column.STATUS)) {
-            findCode(column, codeForm(column));
+            findCode(column, owned.apply(column) + codeForm(column));
         }
-        findCode(Column.STATUS, SHIPS_STATUS);
+        findCode(Column.STATUS, owned.apply(Column.STATUS) + SHIPS_STATUS);
         // In a table of ships, that would be a track's number.
         if (isOfAircraft()) {
-            findCode(Column.COURSE, "(ground)?track(angle)?(deg|degrees)?(true)?");
+            findCode(Column.COURSE, owned.apply(Column.COURSE) + "(ground)?track(angle)?(deg|degrees)?(true)?");
         }
     }
 
     private void findIdentity(Column column, String vague) {
         find(column, name -> name.equals(vague) ? "" : name);
         find(column, name -> withoutOwner(name).equals(vague) ? "" : withoutOwner(name));
-        findCode(column, "(?!" + vague + "$)" + codeForm(column));
+        findCode(column, "(?!" + WHOSE + vague + "$)" + codeForm(column));
+        find(column, name -> name);
         find(column, CsvColumns::withoutOwner);
+        findCode(column, codeForm(column));
+    }
+
+    /** Whether both the owner and another have it. */
+    private boolean isGivenTwice(Column column, String owner) {
+        return fieldsLike(column)
+                        .mapToObj(names::get)
+                        .filter(CsvColumns::isTelling)
+                        .map(name -> name.startsWith(owner))
+                        .distinct()
+                        .count()
+                > 1;
+    }
+
+    /** Beside a latitude and a longitude, X and Y are a map's projection. */
+    private static boolean isTelling(String name) {
+        return withoutOwner(name).length() > 1;
     }
 
     private void findCode(Column column, String form) {
         if (!has(column)) {
-            fieldOf[column.ordinal()] = freeField("(?=" + onlyOwner + ")" + form);
+            fieldOf[column.ordinal()] = freeField(form);
             factorOf[column.ordinal()] = 1;
         }
     }
@@ -247,11 +278,9 @@ final class CsvColumns {
 
     /** The unread fields that could as well be the column's, since nothing shows that they are another craft's. */
     int[] rivals(Column column) {
-        // Beside a latitude and a longitude, X and Y are a map's projection.
         return fieldsLike(column)
                 .filter(field -> has(column) && isUnread(field))
-                .filter(field -> names.get(field).startsWith(onlyOwner)
-                        && withoutOwner(names.get(field)).length() > 1)
+                .filter(field -> names.get(field).startsWith(onlyOwner) && isTelling(names.get(field)))
                 .toArray();
     }
 

@@ -43,9 +43,10 @@ final class CsvRivals {
         }
     }
 
-    /** Another column may hold its hemisphere, or its minutes. */
+    /** Another column may hold its hemisphere, or its minutes. Zero stands for no fix. */
     private static boolean isAnotherAngle(double cell, double read, int most) {
-        return Math.abs(cell) <= most
+        return cell != 0
+                && Math.abs(cell) <= most
                 && Math.abs(read) <= most
                 && Math.abs(cell) != Math.floor(Math.abs(read))
                 && Math.abs(Math.abs(cell) - Math.abs(read)) > SAME_PLACE_DEG;

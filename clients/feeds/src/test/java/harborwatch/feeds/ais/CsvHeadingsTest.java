@@ -219,6 +219,26 @@ final class CsvHeadingsTest {
         assertThat(heard.assumptions).singleElement().asString().contains(heading);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "target_mmsi,lat,lon,nav_status,target_x,target_y | 240000001,54,7,14,12.5,30.2",
+                "ship_mmsi,ship_lat,ship_lon,nav_status,lat,lon | 240000001,54,7,14,54,7",
+                "target_hex,target_lat,target_lon,squawk,lat,lon | 3c00a1,54,7,7700,53,6",
+                "icao,lat,lon,squawk,aircraft_icao | 3c00a1,54,7,7700,A320",
+                "mmsi,lat,lon,nav_status,gps_lat,gps_lon | 240000001,54,7,14,0,0",
+                "ais_mmsi,lat,lon,nav_status,ais_time | 240000001,54,7,14,37"
+            })
+    void aColumnThatIsNoRivalCostsNeitherThePlaceNorTheDistress(String headings, String cells) {
+        Heard heard = Heard.in("timestamp," + headings + "\n" + NOON + "," + cells + "\n");
+
+        assertThat(heard.times()).containsExactly(NOON);
+        assertThat(heard.rows.latE7[0]).isEqualTo(540_000_000);
+        assertThat(heard.identities()).singleElement().asString().containsAnyOf("240000001", "3c00a1");
+        assertThat(heard.emergencies()).doesNotContain(Emergency.NONE);
+    }
+
     private static Heard table(String headings, String cells) {
         return Heard.in(
                 "MMSI,Time,Lat_deg,Lon (WGS84)," + headings + "\n219000001,2024-03-15 12:00,54,11," + cells + "\n");
