@@ -174,6 +174,7 @@ This reader wrote none of the changes below, and no code of the product.
 | The checker's own stalls within a wait | As strict, by reading. Only a missed pulse of its own process counts, and its test catches a late report beside a stall. |
 | The yardstick's repeats | As strict, by reading. Only a report that had been refused is timed from its repeat. One whose attempt had no answer still counts from that attempt. |
 | The audit's drill | Restored. `lesser_kind` sends a lesser emergency after a graver one. The judge now knows that this sounds again, and objects if it does not. It has a planted breach, and passed on three real nodes. |
+| `SmallWorldsTest` | Tightened from 19 broken worlds to 16, and from two that differ when moved to one. It has 14 and none, so [it still allows some](bugs/g7-small-worlds-bounds.md). |
 | `FaultSuiteTest`'s lateness | Still less strict. Its expected failure only states that two breaches are excused, which keeps [the bug](bugs/ci-cannot-see-lateness.md) listed, and catches no slower takeover. |
 | `FaultSuiteTest`'s power cut | Restored: `REBOOT_ALL` must now pass on all cores, besides the expected failure on slow ones. |
 | `SlowCore` | No assertion is weaker, and its rivals grow with the machine's speed. But it holds only one thread to the stated speed. A process with several gets more of a faster core, so its two expected failures are likelier, not certain, on any machine. |
@@ -181,7 +182,7 @@ This reader wrote none of the changes below, and no code of the product.
 Two that had failed now and then:
 
 - `keepsEveryPromiseWhenStandbysGoBySummaries` has no chance in it, but 15 of 60 seeds fail, and it plays two. The cause is [traced, and open](bugs/queue-after-a-fault-is-called-overload.md). The test is unchanged.
-- `FullClusterTest`'s one refusal did not come back in five runs on three busy cores. The race that was [read from the code](bugs/former-shapes-fill-room-of-zones.md) has tests of its own in `EditionsTest`, but that it was this failure's cause is still not shown.
+- `FullClusterTest`'s one refusal did not come back in five runs on three busy cores. It does come back with [a late trimming](bugs/former-shapes-fill-room-of-zones.md) if the fix is taken out, and the fix mends that.
 
 ## Tests that changed with 0.15.0
 
@@ -202,4 +203,8 @@ The same reader went through each changed or removed assertion since 0.14.0.
 | `SenderTest`, `PictureEndpointsTest`, `FeedTest`, `OutletTest`, `EditionsTest`, `exercise.test.ts` | Only the set-up changed. |
 | `areas.test.ts` | As strict. Its ship is 15 s old, for 27, so it waits longer for the same words. |
 | `people.test.ts` | As strict. It waits for a 200 that it had asked for once, and a token that is revoked never gives one again. |
+| `FormerlyTest`'s ships under way | **Reversed.** Ships that are 180 m apart had to keep their ids through an outage, and now must get new ones. That is the price of passing fewer ids, and adds to [an open bug](bugs/steady-ships-lose-ids-in-an-outage.md). At 400 m they must still keep them. |
+| `casualties.test.ts`, which is new | A little less strict than at first. It takes either wording of distress, and the alert's row for its button. After the close it forbids both wordings. |
+| `BoatsInMasksTest`'s turbine, which is new | Its expected failure is gone, and rightly: the 200 seeds now pass. The suite plays ten of them. |
+| `OfficersCallsTest`, `LatePositionsTest`'s beacon from the future | Both are new, and one answer in each was reversed with its rule. Each is still asserted exactly. |
 | The others | Only signatures, or more rows. |

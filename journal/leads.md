@@ -84,3 +84,32 @@ These too have no test yet.
 - Since ids outlast an outage, the scenario `outage` switches ids 51 times an hour, for 43.
 - With five mixed nodes and the audit on three cores, two calls each raised a second alert when they were repeated, and 36 actions on alerts were misjudged or mishandled. [Eight cores showed neither](second-redesigns-under-trial.md#not-settled).
 - Opening 2,000 screens at once seems slower than on 0.13.0. The yardstick starts its clock only afterwards, so no figure shows it.
+
+## From the independent tests of 0.15.0
+
+Each of these was seen once, or only read. None has a test.
+
+**Tracks and reads**
+
+- A ship that a supervisor had ended was live 1.4 s after a restart, amid a cell's move.
+- Six of 115 named ships had new ids after splits of the network had healed.
+- A playback lacked a point that was 0.5 s after its `from`. Passages listed two tracks for one ship.
+
+**Distress**
+
+- A call with a track and an MMSI, which 0.14.0 had stored, may be raised again if it is resent after the upgrade.
+- When a casualty is marked at two places, the second alert lacks her identity, so her cancellation may end only the first.
+- A MAYDAY for a track that has just been merged may not mark the survivor, and a PAN-PAN whose track is ended may not become `lost`.
+- After a restore, a boat that only radar sees may not be red, though an officer's MAYDAY names her.
+
+**Operations**
+
+- A zone that was put to a starting node of 0.14.0 took effect 7 s after its client had given up, over a later put.
+- `notes-left-behind` was logged ten times. Two foundings can share one folder of backups.
+
+**Clients and feeds, from reading**
+
+- A feed's default spool is named by its sources, so adding a source leaves the calls that wait in the old one.
+- A feed does not start if its spool is read-only.
+- `cot` may drop the cancellations that it had saved, if its first round is partial.
+- The Java client's `Alerts.follow` never leaves a node that lags.

@@ -14,3 +14,5 @@ It now waits for the index. A put that is refused for room waits for the trimmin
 A second reading found no deadlock and no wait without end, but three gaps, each now with a test. The second try skipped the checks that keep a
 late change from undoing a newer one (`ZoneRetryTest`). It was not made if this node's copy showed room, as just after a trimming. And one zone
 that was put meanwhile ended the whole trimming.
+
+The refusal was later reproduced with a planted delay. With each trimming held up for 10 s and no second try, `FullClusterTest` gets its 409. With the second try, and the same delay, it passes. A delay of 2 s was not enough.

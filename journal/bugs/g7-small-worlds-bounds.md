@@ -5,7 +5,7 @@
 - Found by: a review of the tests
 - Test: `BrokenWorldsTest.aWorldLooksTheSameInACluster`
 
-`SmallWorldsTest` allowed 27 broken worlds of 300, and 2 of 40 to differ when a far coast is added. It now allows 19 and none.
+`SmallWorldsTest` allowed 27 broken worlds of 300, and 2 of 40 to differ when a far coast is added. It then allowed 19 and none.
 
 0.6.0 broke 18. The other is seed 219, in which a ship of 314 m weighs anchor while its transponder states a wrong velocity. Its echo draws away from the fix
 as a [passing boat](passing-boat-hidden-as-part-of-anchored-ship.md) would, and is shown.
@@ -24,3 +24,5 @@ Both now count by the fix (`BrokenWorldsTest.aShipBeyondARadarsRangeIsLiveInAClu
 Worlds 62 and 177 shrink to two boats 30 to 40 m apart, of which one is unconfirmed.
 
 With [the rule for close tracks](../two-only-while-shown-two.md), five of the first 200 differ in a cluster, where six did, and none has a long double.
+
+0.15.0 breaks 14 of the 300, and the bound is now 16. Of the 40, none differs when moved, where one may, and two do in a cluster, where three may.

@@ -10,6 +10,7 @@ import harborwatch.model.UntrackedReport;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
+import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -77,6 +78,28 @@ final class StatedLimitsTest {
         assertThat(known.in(Bbox.WORLD).values())
                 .filteredOn(position -> position.time() > nowMs - 2_000)
                 .hasSize(19_999);
+    }
+
+    @Test
+    @KnownBug("restarted-node-cuts-bearings-in-silence")
+    void aNodeThatHasOnlyHeardOfBearingsSaysThatThereWereMore() throws IOException {
+        var nodes = new FakeDisks(new FakeNode(), 3, 0);
+        List<RecentBearings> bearings = Stream.of(1, 2)
+                .map(node -> new RecentBearings(nodes.peersOf(node), () -> List.of(1, 2, 3), InstantSource.system()))
+                .toList();
+        var batch = new Observations();
+        for (int seq = 0; seq < 20; seq++) {
+            UntrackedReport.setBearing(
+                    batch, batch.add("finder", seq, nowMs - 20 + seq, 391_234_567, 231_234_567), seq, 2);
+        }
+        try (var _ = new TestServer(new FakeNode(), "127.0.0.1", TestServer.ROOMY, bearings.get(0))) {
+            bearings.get(0).onSaved(batch);
+            try (var second = new TestServer(new FakeNode(), "127.0.0.1", TestServer.ROOMY, bearings.get(1))) {
+                second.send(second.request("/v1/bearings", TestServer.ADMIN));
+            }
+        }
+
+        assertThat(bearings.get(1).hasMore()).isTrue();
     }
 
     @Test

@@ -21,7 +21,7 @@ class SmallWorldsTest {
         var survey = new Survey(1, 300, Recipe::of, Variant.PLAIN, THREADS);
 
         assertThat(survey.worldsThatShow(Symptom.CRASH)).as("%s", survey).isZero();
-        assertThat(survey.brokenWorlds()).as("%s", survey).isLessThanOrEqualTo(19);
+        assertThat(survey.brokenWorlds()).as("%s", survey).isLessThanOrEqualTo(16);
         // Showing every plot, and vouching for none, would keep the invariants too.
         assertThat(survey.liveShare()).as("%s", survey).isGreaterThan(0.96);
         assertThat(survey.surplusShare()).as("%s", survey).isLessThan(0.055);
@@ -48,7 +48,7 @@ class SmallWorldsTest {
 
     /** Other tiles, other steps, or more tracks in the round of reviews can each tip a close call. */
     @ParameterizedTest
-    @CsvSource({"LATER,0", "RENAMED,0", "STRANGERS,0", "MOVED,2", "CLUSTER,3"})
+    @CsvSource({"LATER,0", "RENAMED,0", "STRANGERS,0", "MOVED,1", "CLUSTER,3"})
     void whatShouldMakeNoDifferenceMakesNextToNone(Variant variant, int mostThatDiffer) {
         var survey = new Survey(1, 40, Recipe::of, variant, THREADS);
 
