@@ -10,7 +10,7 @@ a berth, a name or a remembered neighbour. That stops the merge and every doubt 
 | Two names | each transponder has been heard twice, and since the other began | always |
 | A raft in an anchorage | the same, and each ship's last two fixes agree | one fix each, up to 400 s old |
 | Two kinds or heights | each is the craft's own word, or a plot has stated it within 6 s | always, or until the height had grown vague |
-| A remembered neighbour | it lay beyond the reach of the ship's fixes when it was met | wherever it lay |
+| A remembered neighbour | it lies beyond the reach of the ship's last fix, or she is at rest, or never had an echo | wherever it lay |
 
 It only doubts. The merges keep their stricter rules, since a wrong merge hides a craft, and a wrong doubt only dims it. The one exception is an old name whose place has been seen empty, or that has missed its turn.
 It loses its score when a new name comes, since it would otherwise go on winning the newcomer's plots.
@@ -24,7 +24,7 @@ The figures are ships that were live twice for over 10 s, in scenes that were bu
 | A newcomer on a berth | 86 of 100 | 0 | 92.8, 99.6 |
 | The same in an anchorage, with a takeover | 31 of 60 | 0 | 93.7, 98.7 |
 | A rough fix in an anchorage | 21 of 60 | 0 | 96.7, 97.5 |
-| Her own echo as a neighbour | 33 of 100 | 0 of 240 | 96.7, 96.1 |
+| Her own echo as a neighbour | 33 of 100 | 1 of 200 | 96.7, 97.0 |
 | One plot's kind, and two plots' height | 0 and 0 | 0 and 0 | 100, 100 |
 
 - **A patch for each cause** was the tester's first trial. It took `real-coast` from 15 long doubles to 5, but each patch left the next variant: a ship that is put aloft, or a second rough fix.

@@ -9,6 +9,6 @@
 
 **The cause.** `Encounters` remembered two craft because scans had seen two echoes, and did not ask which of them the fixes belonged to.
 
-**The fix.** An echo within the reach of rough fixes is not remembered. If scans see it in her place, her track is [unconfirmed](../verdicts-that-lapse.md) until the two are merged or part.
+**The fix.** While scans see an echo in her place, and it lies within the reach of her rough fixes, her track is [unconfirmed](../verdicts-that-lapse.md), whatever she remembers. One ship in 200 of that scene is still double, for 15 s, which was not traced.
 
-**What failed.** The first half alone left 5 in 100 at 11 s, since the merge waits for several scans. So did the doubt, at first: each fix put the track's review off for 6 s, though its plots had ceased. A fix no longer does.
+**What failed.** Not remembering such an echo at all [merged real neighbours](faded-ship-merges-with-her-neighbour.md). The doubt at first came too late: each fix put the track's review off for 6 s, though its plots had ceased. A fix no longer does.

@@ -12,6 +12,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name, a berth, a kind, a height or a memory that says "two craft" of one, and the true pairs that each may be taken for. */
@@ -176,6 +177,29 @@ class LapsingVerdictsTest {
 
         live.subList(0, 35).clear();
         assertLiveOnce();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,90", "5,90", "5,65"})
+    void aShipWithRoughFixesIsNotMergedWithABoatWhenHerEchoFades(float speedMps, double abeamM) {
+        play(1, 150, second -> speedMps * second, 150, second -> {
+            if (second % 3 < 2) {
+                String radar = second % 3 == 0 ? "north" : "south";
+                plot(radar, second / 3, speedMps * second, abeamM, 10);
+                if (second < 70) {
+                    plot(radar, second / 3, speedMps * second, 0, 10);
+                }
+            }
+            if (second % 10 == 8) {
+                desk.fix("ais", FIRST, speedMps * second, 4 * random.nextGaussian(), speedMps, 90);
+                desk.stateError(30);
+            }
+            if (second > 30) {
+                assertThat(desk.liveRows().size() + desk.unconfirmedRows().size())
+                        .as("second %d", second)
+                        .isEqualTo(2);
+            }
+        });
     }
 
     private void play(int seed, int seconds, IntToDoubleFunction eastM, double withinM, IntConsumer sensors) {

@@ -5,10 +5,12 @@ import harborwatch.tracking.estimation.Height;
 import harborwatch.tracking.estimation.Motion;
 import harborwatch.tracking.evidence.Detections;
 import harborwatch.tracking.evidence.Gaps;
+import harborwatch.tracking.evidence.Hull;
 import harborwatch.tracking.evidence.Identities;
 import harborwatch.tracking.pairs.Encounters;
 import harborwatch.tracking.pairs.Pair;
 import harborwatch.tracking.state.Tracks;
+import harborwatch.tracking.track.Course;
 import harborwatch.tracking.track.Track;
 import harborwatch.tracking.track.Transponder;
 
@@ -54,7 +56,9 @@ final class Headcount {
                 || isVouchedFor(track)
                 || isVouchedFor(other)
                 || areHeardInTurn(track, other)
-                || Encounters.wereApart(track, other)) {
+                || (Encounters.wereApart(track, other)
+                        && !mayBeMisnamed(track, other)
+                        && !mayBeMisnamed(other, track))) {
             return Count.TWO;
         }
         if (!haveOneEcho(track, other)) {
@@ -70,7 +74,7 @@ final class Headcount {
         if (track.hasIdentity() != other.hasIdentity()) {
             Track named = track.hasIdentity() ? track : other;
             Track nameless = named == track ? other : track;
-            return coincide(track, other) ? nameless : named;
+            return coincide(track, other) && !Encounters.wereApart(track, other) ? nameless : named;
         }
         if (track.hasIdentity() && track.transponder.isSilentSince(other.transponder)) {
             return hasGivenWay(track, other) ? track : other;
@@ -104,9 +108,18 @@ final class Headcount {
         return ship.hasIdentity()
                 && !echo.hasIdentity()
                 && ship.speedMps() > Motion.ANCHORED_MPS
-                && Encounters.liesWithinItsFixes(ship, echo)
-                && ship.isSeenAt(echo.timeMs)
+                && liesWithinItsFixes(ship, echo)
+                && (ship.isSeenAt(echo.timeMs)
+                        || (ship.sight.count >= Tuning.LEAST_SCANS && Encounters.wereApart(ship, echo)))
                 && pair.of(ship, echo).partingMisfit() < SAME_VELOCITY_SQUARED;
+    }
+
+    private static boolean liesWithinItsFixes(Track ship, Track echo) {
+        Course fix = ship.transponder.fix;
+        return fix != null
+                && Hull.mayBeShip(ship)
+                && !Identities.hasSharpFixes(ship)
+                && fix.distanceTo(echo) < ship.transponder.reachM;
     }
 
     /** A call of distress or a supervisor's word is no guess of the tracker's. */

@@ -28,6 +28,7 @@ public final class Encounters {
     private static final int MOST_REMEMBERED = 4;
     private static final long SHIP_LOOKS_MS = 12_000;
     private static final long FLIGHT_LOOKS_MS = 4_000;
+    private static final long FADING_LOOKS_MS = 1_500;
 
     private static final int MISSES_TO_FADE = 2;
     private static final long NO_ECHO_MS = 60_000;
@@ -121,7 +122,10 @@ public final class Encounters {
 
     /** Renews what one of our tracks remembers. Returns true if it has a new proof, which its row must have at once. */
     public boolean review(Track named) {
-        named.doubts.looksAboutAwakeMs = tracks.clock.awakeMs() + (flies(named) ? FLIGHT_LOOKS_MS : SHIP_LOOKS_MS);
+        // A first look may come too early to tell, and the next must come before a merge can.
+        boolean isFading = hasFaded(named) && tracks.clock.nowMs() - named.sight.timeMs < SHIP_LOOKS_MS;
+        long restMs = flies(named) ? FLIGHT_LOOKS_MS : isFading ? FADING_LOOKS_MS : SHIP_LOOKS_MS;
+        named.doubts.looksAboutAwakeMs = tracks.clock.awakeMs() + restMs;
         var neighbours = new ArrayList<Neighbour>();
         for (Track other : tracks.vicinity.of(named, tracks.clock.nowMs(), REACH_M)) {
             if (other != named && Acquaintance.of(named, other) == null) {
@@ -168,9 +172,6 @@ public final class Encounters {
         if (!other.isLive() || (other.hasIdentity() && !mayPassForOne(named, other))) {
             return null;
         }
-        if (!other.hasIdentity() && liesWithinItsFixes(named, other)) {
-            return null;
-        }
         if (!other.hasIdentity() && !hasNoEcho(named)) {
             return hasFaded(named) && hadAnEchoEach(named, other) ? proven(other, Proof.HAD_AN_ECHO) : null;
         }
@@ -213,15 +214,6 @@ public final class Encounters {
 
         double closedM = known.firstM() - gapM(named, other, lastKnownMs(named, other));
         return closedM > APART_M + ERRORS * other.errM ? proven(other, Proof.TWO) : known;
-    }
-
-    /** Rough fixes may have named the wrong one of two echoes. The other is then her own, and no neighbour. */
-    public static boolean liesWithinItsFixes(Track named, Track other) {
-        Course fix = named.transponder.fix;
-        return fix != null
-                && !flies(named)
-                && !Identities.hasSharpFixes(named)
-                && fix.distanceTo(other) < named.transponder.reachM;
     }
 
     private static Acquaintance proven(Track other, Proof proof) {
