@@ -202,6 +202,27 @@ class LapsingVerdictsTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void theNameOfAnAircraftThatHasVanishedDoesNotLiveOnAnothersPlots(int seed) {
+        play(seed, 80, second -> 200 * second, 600, second -> {
+            for (int flight = 0; flight < (second < 30 ? 2 : 1); flight++) {
+                Observations rows = desk.report("adsb", 200 * second + 250 * flight, 0);
+                desk.name("icao:46800" + flight);
+                rows.altM[rows.size() - 1] = 4_000 * (1 + flight);
+                state(Kind.AIRCRAFT, rows);
+            }
+            // The third radar's clock is off, so its plots of the one fit the other.
+            plot("radar-" + second % 3, second / 3, 200 * second + (second % 3 == 2 ? 250 : 0), 0, 40);
+            if (second == 25) {
+                assertThat(desk.liveRows()).hasSize(2);
+            }
+        });
+
+        live.subList(0, 30).clear();
+        assertLiveOnce();
+    }
+
     private void play(int seed, int seconds, IntToDoubleFunction eastM, double withinM, IntConsumer sensors) {
         random = new SplittableRandom(seed);
         for (int second = 0; second < seconds; second++) {

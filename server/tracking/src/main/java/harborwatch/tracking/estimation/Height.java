@@ -109,9 +109,9 @@ public final class Height {
         return source == other.source;
     }
 
-    /** False if it rests on plots alone, and none has come lately. They may have been a neighbour's. */
+    /** True if it has lately been measured. */
     public boolean isRenewedAt(long atMs) {
-        return isCraftsOwn() || atMs - timeMs < RENEWED_MS;
+        return atMs - timeMs < RENEWED_MS;
     }
 
     /** False if either is unknown. */

@@ -76,6 +76,9 @@ final class Headcount {
             Track nameless = named == track ? other : track;
             return coincide(track, other) && !Encounters.wereApart(track, other) ? nameless : named;
         }
+        if (track.hasIdentity() && isHeard(track, other) != isHeard(other, track)) {
+            return isHeard(track, other) ? other : track;
+        }
         if (track.hasIdentity() && track.transponder.isSilentSince(other.transponder)) {
             return hasGivenWay(track, other) ? track : other;
         }
@@ -133,15 +136,25 @@ final class Headcount {
                 && other.hasIdentity()
                 && !Identities.areAliases(track, other)
                 && (!track.isFlying() || track.identity >> Integer.SIZE == other.identity >> Integer.SIZE)
-                && track.transponder.isHeardInTurnWith(other.transponder);
+                && track.transponder.isHeardInTurnWith(other.transponder)
+                && isHeard(track, other)
+                && isHeard(other, track);
+    }
+
+    /** As of the other's last fix, so that a silence of all receivers counts against neither. */
+    private static boolean isHeard(Track track, Track other) {
+        long timeMs = other.transponder.heardMs;
+        // Only a ship slows its reports as it slows down.
+        return track.isFlying() ? Identities.isFresh(track, timeMs) : Identities.isBeingHeard(track, timeMs);
     }
 
     private static boolean isNatureRenewed(Track track, Track other) {
         long timeMs = Math.max(track.timeMs, other.timeMs);
         Height height = track.height;
+        boolean isItsOwnWord = track.isKindItsOwn || (height != null && height.isCraftsOwn());
         return timeMs - track.kindMs < Height.RENEWED_MS
-                || track.isKindItsOwn
-                || (height != null && height.isRenewedAt(timeMs));
+                || (height != null && height.isRenewedAt(timeMs))
+                || (isItsOwnWord && (!other.hasIdentity() || isHeard(track, other)));
     }
 
     private boolean isSeenInstead(Track echo, Track ship) {

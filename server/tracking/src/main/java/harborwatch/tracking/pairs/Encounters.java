@@ -122,8 +122,10 @@ public final class Encounters {
 
     /** Renews what one of our tracks remembers. Returns true if it has a new proof, which its row must have at once. */
     public boolean review(Track named) {
-        // A first look may come too early to tell, and the next must come before a merge can.
-        boolean isFading = hasFaded(named) && tracks.clock.nowMs() - named.sight.timeMs < SHIP_LOOKS_MS;
+        // A first look may come too early to tell, and the next must come before rough fixes allow a merge.
+        boolean isFading = hasFaded(named)
+                && !Identities.hasSharpFixes(named)
+                && tracks.clock.nowMs() - named.sight.timeMs < SHIP_LOOKS_MS;
         long restMs = flies(named) ? FLIGHT_LOOKS_MS : isFading ? FADING_LOOKS_MS : SHIP_LOOKS_MS;
         named.doubts.looksAboutAwakeMs = tracks.clock.awakeMs() + restMs;
         var neighbours = new ArrayList<Neighbour>();
