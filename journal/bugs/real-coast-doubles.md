@@ -16,3 +16,4 @@
 | An aircraft with two names | One transponder states twice the true speed, so the two tracks differ too much in velocity to be aliases. | 7121 |
 
 Seed 8103 of fifteen minutes of the storm also had a ship that was live twice for 12 s, which was not traced.
+Seeds 7006, 7101, 7102 and 7123 had [false rafts](rough-fix-rafts-a-ship.md), and were not played again after that fix.
