@@ -44,6 +44,7 @@ None has the later fixes of [fading ships](bugs/faded-ship-merges-with-her-neigh
 | `tessaly-storm`, 60,000 objects, 900 s, changing hands | 8101 | 21, 0 | 52, 7 | 99.416, 99.390 |
 | The same, after only | 8102 and 8103 | 1 and 2 | 7 and 12 | 99.491 and 99.477 |
 
+With those two fixes, seeds 2001 to 2012 had no long double, as before, and 99.551% live for 99.576%.
 Two runs of the first row with earlier drafts were cut short, after eleven seeds and four. The first had seed 1009's old double, and the second none.
 
 So the gain is in long runs with takeovers. In two minutes of `real-coast` the first remedies had left little of this kind, and [what remains](bugs/real-coast-doubles.md) has other causes.
