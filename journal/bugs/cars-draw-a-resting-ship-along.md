@@ -11,8 +11,9 @@ A nameless craft that has come from elsewhere is now known apart from a ship who
 
 | runs of 40 in which she was drawn over 100 m | 15 m off | 30 m | 60 m |
 | --- | --- | --- | --- |
-| Heard every three minutes, with a mask | 30, then 2 | 30, then 2 | 20, then 0 |
-| With none | 36, then 2 | 32, then 2 | 29, then 0 |
-| A silent casualty, with none | 17, then 0 | 13, then 0 | 3, then 0 |
+| Heard every three minutes, with a mask | 30, then 6 | 30, then 3 | 20, then 0 |
+| With none | 36, then 9 | 32, then 3 | 29, then 0 |
+| A silent casualty, with none | 17, then 4 | 13, then 0 | 3, then 0 |
 
-[A little is left](car-with-no-track-draws-a-resting-ship.md).
+At first any craft under way was refused such a fix. That left only two runs in each cell, but doubled five boats in 4,000 small worlds, whose transponders falsely stated rest.
+So a craft that was within 20 m of the fix is spared, until a second fix bears the first out. [That is left](car-with-no-track-draws-a-resting-ship.md).

@@ -313,10 +313,12 @@ public final class FixAssociator {
         return bestNearby(fix, best, best == null ? newTrackCost : least - SAME_IDENTITY_BONUS);
     }
 
-    private static boolean passesBy(Track track, Report fix) {
+    private boolean passesBy(Track track, Report fix) {
+        Track holder = tracks.holders.first(fix.identity);
         return fix.hasVelocity()
                 && fix.speedMps < Tuning.AT_REST_MPS
-                && Identities.isPassing(track, fix.position.latE7, fix.position.lonE7);
+                && Identities.isPassing(
+                        track, Course.of(fix, track), holder != null && Identities.followsItsLastFix(holder, fix));
     }
 
     /** Rough plots that have proven nothing would only put a sharp fix in doubt. */

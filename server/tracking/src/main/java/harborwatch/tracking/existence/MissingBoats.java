@@ -37,6 +37,9 @@ public final class MissingBoats {
     /** A track that has held her course is proven by now, and spares the others. */
     private static final long LEAST_SPAN_MS = 10_000;
 
+    /** Her track may have taken a few plots of another's before it fell silent. */
+    private static final long OVERLAP_MS = 6_000;
+
     private static final long SILENT_SENSOR_MS = 5_000;
     private static final int MISSES_WHILE_WATCHED = 4;
     /** Of the odds of the track that fits her best, the share that another needs to be shown too. */
@@ -195,7 +198,7 @@ public final class MissingBoats {
             return;
         }
         List<Newcomer> newcomers = newcomersSince(
-                awaited.stream().mapToLong(boat -> boat.lastSeenMs).min().orElseThrow());
+                awaited.stream().mapToLong(boat -> boat.lastSeenMs).min().orElseThrow() - OVERLAP_MS);
         if (newcomers.stream().anyMatch(Newcomer::mayBeRaised)) {
             tracks.meter.add((long) WORK_OF_A_PAIR * awaited.size() * newcomers.size());
             showHeirs(awaited, newcomers);
@@ -286,7 +289,7 @@ public final class MissingBoats {
     private boolean mayHaveTurnedInto(Boat boat, MadeGood before, Newcomer newcomer) {
         Track found = newcomer.track;
         long bornAwakeMs = clock.awakeAt(found.birthMs);
-        return found.birthMs > boat.lastSeenMs
+        return found.birthMs > boat.lastSeenMs - OVERLAP_MS
                 && found.spanMs() >= LEAST_SPAN_MS
                 && bornAwakeMs < boat.searchEndsAwakeMs
                 && !boat.track.differsInNatureFrom(found)
@@ -300,7 +303,7 @@ public final class MissingBoats {
         return guessesOf(boat) < Masking.MOST_GUESSES
                 && (boat.track.spanMs() > LONG_KNOWN_MS || boat.isJustLostAt(clock.awakeAt(newcomer.track.birthMs)))
                 && (after.speedMps() < SLOW_MPS
-                        || (after.speedMps() < before.speedMps() + FASTER_MPS
+                        || (after.speedMps() < Math.max(before.speedMps(), boat.track.speedMps()) + FASTER_MPS
                                 && newcomer.track.birthMs - boat.lastSeenMs < FAST_UNSEEN_MS
                                 && before.differsByMps(after) < ABOUT_SHARE * (before.speedMps() + after.speedMps())));
     }
