@@ -2,7 +2,6 @@ package harborwatch.tracking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.testing.KnownBug;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,9 +45,7 @@ class StaleVelocityTest {
     }
 
     @Test
-    @KnownBug("ship-with-no-speed-is-live-twice")
     void soIsOneThatStatesNoSpeedAndIsHeardEachMinute() {
-        // Few seeds show it, and any change shifts which.
         for (int seed = 0; seed < 10 * SEEDS; seed++) {
             var desk = new Desk();
             var random = new Random(7_919L * seed);
