@@ -4,13 +4,16 @@ import com.google.common.base.Splitter;
 import harborwatch.cli.UserError;
 import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
-import harborwatch.node.tls.Pem;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
+import java.security.PublicKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -117,11 +120,18 @@ public final class ClientOptions {
 
     /** Tells one cluster from another. The key of its authority, if it has one, outlasts a change of nodes. */
     public String identity() throws IOException {
-        Optional<String> pem = authorityText();
-        return pem.isEmpty()
-                ? nodes().toString()
-                : HexFormat.of()
-                        .formatHex(Pem.certificate(pem.get()).getPublicKey().getEncoded());
+        Path file = authorityFile();
+        if (file == null) {
+            return nodes().toString();
+        }
+        try (InputStream in = Files.newInputStream(file)) {
+            PublicKey key = CertificateFactory.getInstance("X.509")
+                    .generateCertificate(in)
+                    .getPublicKey();
+            return HexFormat.of().formatHex(key.getEncoded());
+        } catch (CertificateException e) {
+            throw new UserError(file + " holds no certificate", e);
+        }
     }
 
     public Optional<String> authorityText() throws IOException {

@@ -124,8 +124,10 @@ final class LinkClock {
             if (isScattered && areRecent(burst)) {
                 // No minutes are counted, so no time is a guess.
                 isScattered = false;
+                // What seems older than the silence before it has a wrong clock.
+                long oldestMs = Math.min(RECENT_MS, nowMs - sinceMs + SPREAD_MS);
                 return burst.stream()
-                        .mapToLong(each -> isTrusted(each.fix) && leastAgeMs(each) <= RECENT_MS
+                        .mapToLong(each -> isTrusted(each.fix) && leastAgeMs(each) <= oldestMs
                                 ? remember(each, each.atMs - leastAgeMs(each))
                                 : date(each))
                         .toArray();

@@ -121,6 +121,23 @@ final class BacklogTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"27", "32"})
+    void aSlowClockOnALinkThatSendsInBatchesIsNoDelay(int slowS) throws Exception {
+        for (long atMs = 4_000; atMs <= 60_000; atMs += 4_000) {
+            for (int ship = 1; ship <= 6; ship++) {
+                link.add(atMs, ais(ship, atMs, atMs - (ship == 3 ? 1000L * slowS : 0)));
+            }
+        }
+        run();
+
+        assertThat(node.timeByLatitude).hasSize(90).allSatisfy((latE7, timeMs) -> {
+            double trueS = Degrees.fromE7(latE7) % 1 * Units.DEGREE_OF_LATITUDE / SPEED_MPS;
+            // The first batch has no silence before it to go by.
+            assertThat((timeMs - Heard.NOON) / 1000.0).isCloseTo(trueS, within(trueS < 5 ? 35.0 : 1.0));
+        });
+    }
+
+    @ParameterizedTest
     @CsvSource({"45", "60", "120", "600"})
     void aReceiverThatWasOffHasNoBacklog(int offS) throws Exception {
         assertTrueTimes(sail(
