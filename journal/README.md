@@ -77,6 +77,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [joint-consensus](joint-consensus.md) | How do a log's members change? | Through two majorities at once, so no step depends on one site | Yes |
 | [link-budget](link-budget.md) | What is sent when a link is too narrow? | One budget for all traffic, with the logs first | Yes |
 | [formats-by-release](formats-by-release.md) | What did 0.13.0 and 0.14.0 add to the formats? | A list for each | Yes |
+| [publishing-after-the-leader](publishing-after-the-leader.md) | Who may decide a commit? | Only the leader, since a follower that knew first let a version go back; it costs a trip | Yes |
 
 ## Speed outside the tracker
 
@@ -141,6 +142,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [archive](archive.md) | How are 30 days kept? | As objects that never change | Yes |
 | [reading-the-past](reading-the-past.md) | Can the past be read faster? | Exports and small boxes can; the aims are not shown at scale | Yes |
 | [zone-history](zone-history.md) | Where is a zone's history kept? | In the zone itself, which replaces two tables of every shard | Yes |
+| [a-call-owns-its-casualty](a-call-owns-its-casualty.md) | Whose is a call of distress? | Its own, by a key; nearness decides nothing about an officer's | Yes |
+| [two-places-for-a-casualty](two-places-for-a-casualty.md) | What if radar cannot tell which craft is the casualty? | Both have an alarm | Yes |
 
 ## The tracker
 
@@ -192,3 +195,6 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [step-budget](step-budget.md) | How does a worker limit its tracker? | By one budget of counted work for a step | Yes |
 | [judging-less](judging-less.md) | Which judging can wait on a new coast? | Most trials of hulls, searches for fast objects and tests of radars | Yes |
 | [doubles-of-0.14.0](doubles-of-0.14.0.md) | Which long doubles are left? | None in nine storms, and about two in each run of `real-coast` | Yes |
+| [radar-masks](radar-masks.md) | What may a mask decide? | Only whether a new track is shown | Yes |
+| [verdicts-that-lapse](verdicts-that-lapse.md) | Why did a guess keep two tracks apart for good? | Nothing asked for proof again; one rule now does | Yes |
+| [what-a-takeover-forgets](what-a-takeover-forgets.md) | What does a tracker keep outside its rows? | A list, with why each piece is saved or safe to lose | Yes |

@@ -25,6 +25,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [backup-hides-damage-to-last-copy](backup-hides-damage-to-last-copy.md) | `backup` silently deleted its damaged last copy of what a cluster had lost | fixed |
 | [backup-ignores-zone-put-again-before-finalize](backup-ignores-zone-put-again-before-finalize.md) | Before `finalize`, a zone that is put again after a start from old disks is restored in its superseded form | fixed |
 | [backup-ignores-zone-put-again](backup-ignores-zone-put-again.md) | After a start from old disks, a zone that is put again is still restored in its superseded form | fixed |
+| [backup-misses-alerts-that-overflow-meanwhile](backup-misses-alerts-that-overflow-meanwhile.md) | A backup lacked the closed alerts that moved to the overflow while it ran | fixed |
 | [backup-omits-live-zones-after-right-disk-returns](backup-omits-live-zones-after-right-disk-returns.md) | After a run against an old disk, backups of the right one left out live zones and lists | fixed |
 | [backup-shrinks-after-rewind](backup-shrinks-after-rewind.md) | After a cluster had lost records, the next backup deleted them from the backup too | fixed |
 | [backup-unrestorable-after-going-back](backup-unrestorable-after-going-back.md) | One backup before `finalize` left a folder that the earlier release could never restore | fixed |
@@ -32,6 +33,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [casualty-expires-without-archive](casualty-expires-without-archive.md) | With no archive, a casualty's observations expire with all others | fixed |
+| [casualtys-neighbours-expire](casualtys-neighbours-expire.md) | With no archive, a casualty's trail and the ships around it can expire within 40 minutes | **open** |
+| [checkpoint-miscounts-its-minutes](checkpoint-miscounts-its-minutes.md) | A checkpoint could count one minute of history more than it held, and be unreadable with a sound checksum | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
 | [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | fixed |
 | [controller-histories-mixed](controller-histories-mixed.md) | After two starts from the same old disks, nodes could mix two histories of tokens and zones | fixed |
@@ -50,6 +53,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | **open** |
+| [flood-costs-unacknowledged-casualty](flood-costs-unacknowledged-casualty.md) | With no archive, a flood of false distress can cost a casualty part of her record until she is acknowledged | **open** |
 | [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [forwarder-loses-fresh-reports](forwarder-loses-fresh-reports.md) | A forwarder that sends each ship's last AIS report lost fresh ones in every batch | fixed |
@@ -74,6 +78,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
 | [new-destination-erases-imo](new-destination-erases-imo.md) | Posting a ship's new destination erases its IMO number and draught | fixed |
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
+| [notes-are-lost-after-two-new-ids](notes-are-lost-after-two-new-ids.md) | A nameless ship that gets a new id in each of two outages no longer leads to the notes on her first | **open** |
+| [notes-are-lost-with-formerly](notes-are-lost-with-formerly.md) | A nameless ship that gets a new id after an outage lost an officer's notes within minutes | fixed |
 | [notes-erase-deeds-despite-archive](notes-erase-deeds-despite-archive.md) | An officer could erase everybody's deeds in seconds, even with a healthy archive | fixed |
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
 | [old-release-shrinks-distress-hold](old-release-shrinks-distress-hold.md) | Going back to 0.12.0 shrinks a hold of distress to the place of the call | fixed |
@@ -87,6 +93,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [remade-shard-overwrites-first](remade-shard-overwrites-first.md) | A shard that was made again after a vouch deleted the only copy of the first | fixed |
 | [repeated-note-dropped-after-merge](repeated-note-dropped-after-merge.md) | After two alerts are merged, a second note with the same words is confirmed and dropped | fixed |
 | [replaced-node-takes-overflow-along](replaced-node-takes-overflow-along.md) | With no archive, replacing a lone node lost the older half of the audit log | fixed |
+| [replacing-a-node-mid-upgrade-loses-overflow](replacing-a-node-mid-upgrade-loses-overflow.md) | With no archive, replacing a lone node in the middle of an upgrade from 0.14.0 can lose the older audit log | **open** |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
@@ -122,6 +129,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [two-nodes-under-one-id](two-nodes-under-one-id.md) | `add` in an old copy of the cluster's folder gave out a live node's id, and plain restarts then lost saved observations | fixed |
 | [unknown-keys-pass-in-silence](unknown-keys-pass-in-silence.md) | A report with a misspelt key is saved in silence, and a read with a misspelt filter gives everything | fixed |
 | [unreadable-backup-file-stops-restore](unreadable-backup-file-stops-restore.md) | One unreadable file stopped a whole restore, even with `--skip-damaged` | fixed |
+| [untraced-losses-after-faults](untraced-losses-after-faults.md) | After kills on few cores, a shelving was once lost, and playback has lacked a track | **open** |
 | [upgrade-counts-outage-as-age](upgrade-counts-outage-as-age.md) | An upgrade from 0.6.0 counts an earlier outage as age, and can delete observations that were to be kept | fixed |
 | [watch-list-loses-entries](watch-list-loses-entries.md) | Two supervisors who add to a watch list at once lose one entry | fixed |
 | [webhook-loses-closed-alerts-without-archive](webhook-loses-closed-alerts-without-archive.md) | With no archive, a webhook that was down never gets a shard's closed alerts beyond 20,000 | fixed |
@@ -140,9 +148,10 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [ageless-cancellation-ends-later-call](ageless-cancellation-ends-later-call.md) | A cancellation with no `signal_age_ms` ends a call that is dated up to 5 s after it | fixed |
 | [air-emergency-without-fix](air-emergency-without-fix.md) | An aircraft or a drone that loses its fix and then signals an emergency is never marked | fixed |
 | [aircraft-squawking-7700-gets-a-track-each-scan](aircraft-squawking-7700-gets-a-track-each-scan.md) | A nameless aircraft that comes into view squawking 7700 leaves a new alarm with every scan | fixed |
-| [alarm-follows-close-lifeboat-under-way](alarm-follows-close-lifeboat-under-way.md) | If radar first sees a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm can end up away from her | **open** |
+| [alarm-follows-close-lifeboat-under-way](alarm-follows-close-lifeboat-under-way.md) | If radar first saw a lifeboat within 60 m of a silent casualty under way, or 40 m at rest, the alarm could end up away from her | fixed |
 | [alarm-goes-on-with-close-companion](alarm-goes-on-with-close-companion.md) | If a boat sinks with another within about 40 m on the same course, its alarm now and then goes on with the other | fixed |
 | [alarm-leaves-its-ship-for-a-better-fit](alarm-leaves-its-ship-for-a-better-fit.md) | An alarm left its own ship once she had sailed on and stopped, or for the track of her own repeated call | fixed |
+| [alarm-misjudges-a-very-close-lifeboat](alarm-misjudges-a-very-close-lifeboat.md) | With a lifeboat 30 m from a silent casualty, one or two alarms in a hundred still end up away from her | **open** |
 | [alarm-sails-off-with-lifeboat](alarm-sails-off-with-lifeboat.md) | When a casualty sank, her alarm could pass to a lifeboat that radar first saw beside her, and sail away with it | fixed |
 | [alarm-stays-behind-when-companion-goes](alarm-stays-behind-when-companion-goes.md) | A silent casualty under way sailed on without her alarm once the echo of a boat beside her ceased | fixed |
 | [asterix-emergency-without-position](asterix-emergency-without-position.md) | An ASTERIX record's emergency is dropped with its missing or extrapolated position | fixed |
@@ -180,6 +189,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [close-of-merged-alert-is-lost](close-of-merged-alert-is-lost.md) | Closing an alert that has just been merged gets 200, but nothing is kept | fixed |
 | [close-swallows-a-nearby-rafts-call](close-swallows-a-nearby-rafts-call.md) | A close swallows the late call of another raft nearby | fixed |
 | [close-swallows-delayed-fire-text](close-swallows-delayed-fire-text.md) | A delayed text or call is dropped if a later, different one of its ship has been closed | fixed |
+| [closed-call-is-placed-again-mid-upgrade](closed-call-is-placed-again-mid-upgrade.md) | During an upgrade from 0.14.0, the repeat of a closed call can be answered `placed`, and not `over` | **open** |
 | [closed-call-raised-again](closed-call-raised-again.md) | A repeat of a closed call raises a new emergency once its ship has a track on another shard | fixed |
 | [console-1-merge-cancels-beacon](console-1-merge-cancels-beacon.md) | A merge into a quiet beacon cancels its alarm | fixed |
 | [console-14-search-error-stays](console-14-search-error-stays.md) | A search made in an outage leaves its error over the distress bar for good | fixed |
@@ -229,6 +239,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
 | [identify-still-ends-other-call](identify-still-ends-other-call.md) | Under a wrong `identify`, a craft could cancel a nameless boat's alarm, or end another's by repeating its own cancellation | fixed |
+| [identify-taken-back-leaves-a-mayday](identify-taken-back-leaves-a-mayday.md) | An identity that is taken back turns a boat's PAN-PAN into a MAYDAY with no words | fixed |
 | [identify-taken-back-takes-the-mayday](identify-taken-back-takes-the-mayday.md) | Taking back an identity takes an officer's MAYDAY off the track that she chose | fixed |
 | [java-view-drops-distress](java-view-drops-distress.md) | The Java client's view does not say which tracks are in distress | fixed |
 | [joined-call-of-unheard-namesake](joined-call-of-unheard-namesake.md) | If a casualty with no track and a namesake within 12 km both called, they shared one alert, which the namesake could cancel | fixed |
@@ -247,7 +258,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [lesser-call-erases-man-overboard](lesser-call-erases-man-overboard.md) | A call of man overboard vanishes from its alert after a minute, if the ship goes on signalling distress | fixed |
 | [lone-acknowledged-call-scrolls-away](lone-acknowledged-call-scrolls-away.md) | An acknowledged call that heads the list, or a rule's emergency, has no button | fixed |
 | [lost-casualty-leaves-emergencies](lost-casualty-leaves-emergencies.md) | When a silent casualty's track ends, it leaves `/v1/emergencies` and TAK's alarm is cancelled | fixed |
+| [lost-track-moves-officers-position](lost-track-moves-officers-position.md) | When its track ends, or in a restore, an officer's call moves to the track's last place | fixed |
 | [man-overboard-sails-off-with-ship](man-overboard-sails-off-with-ship.md) | A nameless man overboard 10 m from a ship sails away on her track | fixed |
+| [mask-lets-car-take-person-overboard](mask-lets-car-take-person-overboard.md) | Beside a masked road, a car drove off with the alarm of a person overboard | fixed |
 | [mavlink-camera-hides-emergency](mavlink-camera-hides-emergency.md) | A camera's heartbeat hides its drone's emergency | fixed |
 | [mavlink-utm-state-wipes-emergency](mavlink-utm-state-wipes-emergency.md) | A drone's Remote ID emergency is wiped by its next UTM message | fixed |
 | [mayday-correction-cancels-alarm](mayday-correction-cancels-alarm.md) | A text that corrected a MAYDAY cancelled it | fixed |
@@ -259,7 +272,10 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [mayday-shows-the-pan-pans-words](mayday-shows-the-pan-pans-words.md) | A MAYDAY shows the words of the PAN-PAN before it | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
+| [merge-that-ends-across-an-edge-keeps-pan-pan](merge-that-ends-across-an-edge-keeps-pan-pan.md) | If a wrong merge ends with the two boats on two shards, one's PAN-PAN stays on the other | **open** |
+| [merged-ship-in-distress-is-live-twice](merged-ship-in-distress-is-live-twice.md) | A merged ship that signalled distress was two live tracks with one MMSI | fixed |
 | [merged-tracks-merge-two-maydays](merged-tracks-merge-two-maydays.md) | Two MAYDAYs that officers entered for two boats become one if the tracker merges their tracks | fixed |
+| [missed-scans-leave-mayday-behind](missed-scans-leave-mayday-behind.md) | A nameless casualty that scans missed for 20 s sailed on with no alarm | fixed |
 | [mistaken-identify-ends-other-call](mistaken-identify-ends-other-call.md) | While a wrong `identify` joined two callers, the cancellation of one ended the other's call | fixed |
 | [mistaken-identify-keeps-distress](mistaken-identify-keeps-distress.md) | After a mistaken `identify` is put right, the distress alert stays on the wrong boat | fixed |
 | [mode-s-7700-without-adsb](mode-s-7700-without-adsb.md) | Squawk 7700 in raw Mode S is dropped if the aircraft has no ADS-B | fixed |
@@ -281,6 +297,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [new-call-stays-acknowledged](new-call-stays-acknowledged.md) | A new call comes up as acknowledged if the console missed the end of the one before | fixed |
 | [new-worker-holds-back-distress](new-worker-holds-back-distress.md) | Around a node's death, a new alert of distress waits 1.2 s for a twin that it cannot have | fixed |
 | [officers-mayday-lapses](officers-mayday-lapses.md) | An officer's MAYDAY leaves the map after 15 minutes | fixed |
+| [officers-note-silences-next-mayday](officers-note-silences-next-mayday.md) | Once an officer's mark is in an alert, the ship's next MAYDAY makes no sound | fixed |
 | [old-acknowledgement-silences-merged-alert](old-acknowledgement-silences-merged-alert.md) | An acknowledgement of a merged alert silences words of trouble that came after it | fixed |
 | [old-action-covers-new-call](old-action-covers-new-call.md) | An action on an older version ends or silences a new call that has sounded the alert again | fixed |
 | [old-cancellation-ends-new-mayday](old-cancellation-ends-new-mayday.md) | A stalled receiver's old cancellation ended a newer MAYDAY, and its old MAYDAY undid a cancellation | fixed |
@@ -306,7 +323,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [question-read-as-distress](question-read-as-distress.md) | A question or advice about distress raised an alarm for its sender | fixed |
 | [quiet-dsc-radio-loses-alert](quiet-dsc-radio-loses-alert.md) | A listening feed hangs up on a source that is quiet for 5 minutes, and loses its next alert | fixed |
 | [radar-casualty-doubled-after-outage](radar-casualty-doubled-after-outage.md) | After a short outage, the alarm of a lone casualty that only radar sees stayed on her old track, while she went on as a calm one | fixed |
+| [radar-gap-leaves-mayday-behind](radar-gap-leaves-mayday-behind.md) | After a gap in her radar's reports, a nameless casualty sailed on with a new track and no alarm | fixed |
 | [radar-squawk-lost-on-adsb-track](radar-squawk-lost-on-adsb-track.md) | A distant radar's 7700 is never shown on an aircraft that also sends ADS-B | fixed |
+| [rafted-maydays-leave-with-one-boat](rafted-maydays-leave-with-one-boat.md) | Two casualties that lay alongside and parted left both alarms on one of them | fixed |
 | [recovered-call-too-young](recovered-call-too-young.md) | After a feed's restart, a cancelled call in its spool can be raised again with a doubt | fixed |
 | [rejected-alert-blocks-webhook](rejected-alert-blocks-webhook.md) | One post that a webhook always rejected held up all the alerts behind it | fixed |
 | [rejected-alert-stops-recall](rejected-alert-stops-recall.md) | An alert that a webhook always rejects keeps the archived ones from it | fixed |
@@ -334,6 +353,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [second-close-not-told-to-other-shards](second-close-not-told-to-other-shards.md) | If two closed calls of one craft have the same time, a repeat of the second can raise it again | fixed |
 | [sensor-cancels-an-officers-mayday](sensor-cancels-an-officers-mayday.md) | A sensor's nameless cancellation ends an officer's MAYDAY nearby | fixed |
 | [shelved-text-hides-new-trouble](shelved-text-hides-new-trouble.md) | A text of new trouble sounds nothing if its ship's earlier text is shelved | fixed |
+| [ship-between-merges-two-rafts](ship-between-merges-two-rafts.md) | Two MAYDAYs 5 km apart become one when their ship is heard between them | fixed |
+| [short-split-hull-sounds-twice](short-split-hull-sounds-twice.md) | A small casualty under way whose echo splits often raises a false second alert | **open** |
 | [short-text-after-sos-raises-distress](short-text-after-sos-raises-distress.md) | A safety text about equipment raised distress, as in "SOS LIGHT FOR SALE" | fixed |
 | [silence-covers-new-words](silence-covers-new-words.md) | Silence covers an alert that sounds again, and a merged alert's log says that it was closed | fixed |
 | [silent-casualty-missing-from-playback-after-vouch](silent-casualty-missing-from-playback-after-vouch.md) | After a harmless vouch, a silent casualty or a ship at anchor is missing from playback | fixed |
@@ -365,6 +386,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [typed-minutes-read-as-degrees](typed-minutes-read-as-degrees.md) | A typed position with a mark of minutes was read as decimal degrees | fixed |
 | [udp-receivers-mix-parts](udp-receivers-mix-parts.md) | Two AIS receivers on one UDP port have the parts of their messages mixed, and a MAYDAY can be lost | fixed |
 | [undone-identify-loses-a-casualty](undone-identify-loses-a-casualty.md) | Taking back an `identify` of one casualty as another leaves one of them with no alert | fixed |
+| [undone-merge-keeps-pan-pan](undone-merge-keeps-pan-pan.md) | A merge that is undone leaves one boat's PAN-PAN on the other boat | fixed |
 | [undone-merge-leaves-fire-on-wrong-ship](undone-merge-leaves-fire-on-wrong-ship.md) | After a merge is undone, one ship's text of fire stays on the other | fixed |
 | [unplaced-call-hidden-by-placed-one](unplaced-call-hidden-by-placed-one.md) | A call with no position never reached a namesake that was found late, if its alert also had a call with one | fixed |
 | [unplaced-call-leaves-its-ship](unplaced-call-leaves-its-ship.md) | After a silent shard, the alert of a call with no position was moved to a namesake | fixed |
@@ -405,6 +427,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [failed-key-fetch-ends-sessions](failed-key-fetch-ends-sessions.md) | One failed fetch of the provider's keys signs everyone out, if refresh tokens rotate | fixed |
 | [failed-sign-out-looks-done](failed-sign-out-looks-done.md) | A sign-out that did not reach the cluster looks done, and the session lives on | fixed |
 | [feed-listens-to-anyone](feed-listens-to-anyone.md) | A feed's listening sockets took distress and cancellations from anyone who could reach them | fixed |
+| [feed-trusts-private-networks](feed-trusts-private-networks.md) | By default, anyone on a private network can invent a ship or cancel distress through a feed's port | **open** |
 | [full-audit-room-refuses-acknowledgement](full-audit-room-refuses-acknowledgement.md) | An officer whose deeds had filled their room in the audit log could not acknowledge an alarm or sign in | fixed |
 | [full-registry-refuses-revocation](full-registry-refuses-revocation.md) | Tables within their own limits filled the registry, and then no token could be revoked | fixed |
 | [groups-unchecked-without-id-token](groups-unchecked-without-id-token.md) | Groups are never checked again if the provider refreshes without an ID token | fixed |
@@ -423,6 +446,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [passages-make-a-deed-a-page](passages-make-a-deed-a-page.md) | Each page of a search for passages is a deed of its own | fixed |
 | [past-alerts-leave-no-audit-entry](past-alerts-leave-no-audit-entry.md) | Reading the alerts of a past period left no entry in the audit log | fixed |
 | [path-in-url-is-dropped](path-in-url-is-dropped.md) | The path of a cluster's address was dropped, so the token went to another application | fixed |
+| [power-cut-forgets-confirmed-revocation](power-cut-forgets-confirmed-revocation.md) | After a power cut just after a confirmed revocation, nodes took the token for status, and for a vouch | fixed |
 | [remove-fails-through-the-removed-node](remove-fails-through-the-removed-node.md) | `remove` exited with 1, and left `ca.pem` as it was, if `--url` named only the node to remove | fixed |
 | [reset-logs-internal-error](reset-logs-internal-error.md) | A client that reset its connection was logged as an internal error, with a stack trace | fixed |
 | [revocation-confirmed-before-paused-node-notices](revocation-confirmed-before-paused-node-notices.md) | A node that is paused for just under 1.5 s as it is cut off can honour a token for a moment after its revocation is confirmed | fixed |
@@ -439,6 +463,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [sign-in-flood-delays-its-own-address](sign-in-flood-delays-its-own-address.md) | A client with no token and over a thousand connections can keep those who share its address from signing in | **open** |
 | [sign-in-returns-to-dead-node](sign-in-returns-to-dead-node.md) | After the page's own node has died, signing in returns to that node and fails | fixed |
 | [sign-out-ends-other-sessions](sign-out-ends-other-sessions.md) | With Keycloak, signing out also ends the person's other sessions | fixed |
+| [sign-out-leaves-other-tabs](sign-out-leaves-other-tabs.md) | A sign-out can leave a tab at another host name signed in | **open** |
 | [sign-out-unconfirmed-in-a-split](sign-out-unconfirmed-in-a-split.md) | In a split, a sign-out on the controller's smaller side was answered with 200 while the larger side served the session | fixed |
 | [slow-provider-ends-sessions](slow-provider-ends-sessions.md) | A provider that is slow for a moment signs everyone out, if its refresh tokens rotate | fixed |
 | [small-faults-of-input](small-faults-of-input.md) | Names that were not UTF-8 were saved altered, and some odd requests got 500 or an empty error | fixed |
@@ -511,13 +536,17 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [new-log-stalls-with-two-of-three](new-log-stalls-with-two-of-three.md) | A new shard stalled with two of three nodes up, if one was paused as it began | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
+| [nginx-keeps-using-cut-off-node](nginx-keeps-using-cut-off-node.md) | Behind the example for nginx, a third or more of calls get 503 while one node is cut off | **open** |
 | [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves reports, distress or the picture, though most nodes may be up | fixed |
+| [node-falters-at-its-limit-of-tracks](node-falters-at-its-limit-of-tracks.md) | A small node at its limit of tracks pauses for up to a second, and has run out of memory | **open** |
 | [one-list-read-kills-node](one-list-read-kills-node.md) | One read of the watch lists ends a node, for lack of memory | fixed |
 | [one-shape-stops-all-reads](one-shape-stops-all-reads.md) | One request with a spiky shape stops everyone's reads on a node | fixed |
 | [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | fixed |
+| [orders-need-the-controller](orders-need-the-controller.md) | Without the controller, nobody can sign in, change a zone or write a note | **open** |
 | [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
 | [pause-as-checkpoints-come-together](pause-as-checkpoints-come-together.md) | At 400,000 reports a second, nodes pause for up to half a second near their fiftieth second | **open** |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
+| [precompile-overfills-port-machine](precompile-overfills-port-machine.md) | `precompile` needs more than a port's machine's 4 GiB, and can get the node beside it killed | **open** |
 | [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
@@ -528,21 +557,25 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [resting-shard-asked-of-frozen-node](resting-shard-asked-of-frozen-node.md) | After two nodes froze, a reader could wait a second longer for a shard that has no cells | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
+| [service-drops-every-pod](service-drops-every-pod.md) | In Kubernetes, nearly full disks shut out every client, even calls of distress | **open** |
 | [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for over 4 s, reports that waited are saved and published late | **open** |
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | fixed |
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
 | [slow-checkpoint-never-copied](slow-checkpoint-never-copied.md) | A checkpoint that is slow to make may never be copied, and a follower with no room makes its peers hold many | fixed |
 | [slow-snapshot-never-fills-an-area](slow-snapshot-never-fills-an-area.md) | A snapshot that took over 1.5 s to arrive was thrown away, so a new view could lack a shard for good | fixed |
 | [small-disk-fills-for-good](small-disk-fills-for-good.md) | On a very small disk, a busy node fills it and never saves again | fixed |
+| [snapshot-over-ten-seconds-never-loads](snapshot-over-ten-seconds-never-loads.md) | On a link so narrow that one shard's part of a view takes over 10 s to cross, the view never gets that shard | **open** |
 | [starved-node-is-slow-to-give-up-workers](starved-node-is-slow-to-give-up-workers.md) | A node that other programs starve of CPU can keep its workers for over 5 s | **open** |
 | [starved-node-keeps-its-workers](starved-node-keeps-its-workers.md) | A starved node keeps its workers if it is far away, and a healthy far node loses them | fixed |
 | [stopping-node-halts-with-70](stopping-node-halts-with-70.md) | A node that was told to stop could halt with 70, if an officer had a view open | fixed |
 | [stutter-hidden-by-prompt-answers](stutter-hidden-by-prompt-answers.md) | Work leaves a far node that stutters later than it should | fixed |
 | [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
+| [upgrade-from-0-13-lacks-later-safety](upgrade-from-0-13-lacks-later-safety.md) | Until an upgrade from 0.13.0 is finalized, some faults stop service, or store a report twice | **open** |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
 | [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
 | [wide-view-freezes-open-views](wide-view-freezes-open-views.md) | One view of the whole coast froze its node's other screens, on links with twice the room that the load needed | fixed |
+| [zones-fill-a-ports-heap](zones-fill-a-ports-heap.md) | Zones near their limit of ten million vertices can fill a small node's heap, and stop service | **open** |
 | [zoomed-out-screens-freeze-views](zoomed-out-screens-freeze-views.md) | Screens that zoomed out got their picture late or never, and froze their node's other screens | fixed |
 
 ## The picture
@@ -567,6 +600,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [boat-merged-into-ship-that-states-no-error](boat-merged-into-ship-that-states-no-error.md) | A nameless boat was merged into a ship with no echo up to 400 m away, if her fixes stated no error | fixed |
 | [boats-track-flies-off-with-drone](boats-track-flies-off-with-drone.md) | A boat's track passes to the echo of the drone that followed it, and stays live beside it | fixed |
 | [broken-tracks-mislead-rules](broken-tracks-mislead-rules.md) | A track that breaks gives a second alert, or none | fixed |
+| [car-with-no-track-draws-a-resting-ship](car-with-no-track-draws-a-resting-ship.md) | A ship at rest with no echo, within 30 m of a busy road, is still drawn along it in about one run of ten | **open** |
+| [cars-draw-a-resting-ship-along](cars-draw-a-resting-ship-along.md) | Cars on a coast road drew a ship at rest, or a silent casualty, hundreds of metres along it | fixed |
 | [cell-move-forgets-closed-areas](cell-move-forgets-closed-areas.md) | A ship's id could pass to a neighbour if its cell moved while overload had closed the area | fixed |
 | [clutter-leads-cars-out-of-a-mask](clutter-leads-cars-out-of-a-mask.md) | Sea clutter beside a masked road brings its cars to the screen | fixed |
 | [console-6-merge-into-quiet-track](console-6-merge-into-quiet-track.md) | A merge into a track that has gone quiet cannot be undone | fixed |
@@ -602,7 +637,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [f6-real-radar](f6-real-radar.md) | On recordings of a real radar, boats are off the screen for nearly a tenth of the time | **open** |
 | [f7-nameless-drones-off-screen](f7-nameless-drones-off-screen.md) | In a storm, a nameless drone that turns is shown over 50 m from its place for 1 to 3% of the time | **open** |
 | [f9-crowds-incomplete](f9-crowds-incomplete.md) | Ships in a crowd, or under one far radar, are not all shown in their places | **open** |
+| [faded-ship-merges-with-her-neighbour](faded-ship-merges-with-her-neighbour.md) | A ship with rough fixes is merged with the nameless boat beside her when her echo fades | fixed |
 | [false-fixes-still-double-some-craft](false-fixes-still-double-some-craft.md) | A craft with false fixes is still live twice more often than one with true fixes | **open** |
+| [false-flight-lives-on-ships-in-a-stall](false-flight-lives-on-ships-in-a-stall.md) | While scans are missing, a false flight goes live on two ships' plots in a row, and counts as a ship's double | fixed |
 | [false-position-takes-the-name](false-position-takes-the-name.md) | A transponder whose position jumped took its ship's name to empty water | fixed |
 | [far-namesake-stays-unconfirmed](far-namesake-stays-unconfirmed.md) | Two ships with one MMSI that reported at the same moments kept going unconfirmed, if they were on different shards | fixed |
 | [far-namesakes-lack-conflict-flag](far-namesakes-lack-conflict-flag.md) | Namesakes that were far apart on two shards lacked `identity_conflict` | fixed |
@@ -627,10 +664,14 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [large-harbor-misnames-ships](large-harbor-misnames-ships.md) | In a harbor of 20,000 ships, 0.7% of names are wrong, and ids switch 17 times an hour | **open** |
 | [lifeboat-beside-casualty-has-no-track](lifeboat-beside-casualty-has-no-track.md) | A boat that radar first sees within 80 m of a casualty, such as its lifeboat, can have no track until it draws off | fixed |
 | [live-twice-beside-a-stopped-shard](live-twice-beside-a-stopped-shard.md) | A craft that left the water of a shard with no majority was live twice until the shard returned | fixed |
+| [lone-aircraft-under-wrong-heights](lone-aircraft-under-wrong-heights.md) | A lone aircraft is live twice under a radar whose heights are over 240 m off | **open** |
 | [lone-dark-boat-abeam-stays-unconfirmed](lone-dark-boat-abeam-stays-unconfirmed.md) | Under one radar that sees at most one named ship, a nameless boat is unconfirmed while a ship with no echo keeps station within ten of its plots' errors | **open** |
 | [long-ship-live-at-antenna-and-middle](long-ship-live-at-antenna-and-middle.md) | A long ship under way can be live both at her antenna and at her middle for over 10 s | fixed |
 | [lost-ships-forgotten-at-second-takeover](lost-ships-forgotten-at-second-takeover.md) | After an outage, an ended boat returned if a shard nearby changed its worker again | fixed |
 | [lost-track-live-again-after-handoff](lost-track-live-again-after-handoff.md) | After an outage, a lost track became live again when it changed shard | fixed |
+| [mask-hides-boats-whose-tracks-break](mask-hides-boats-whose-tracks-break.md) | A boat that had sailed into a mask was lost for good when her track broke | fixed |
+| [mask-misjudges-a-track-in-a-crowd](mask-misjudges-a-track-in-a-crowd.md) | One to five boats in a hundred that turn hard beside a masked road stay hidden until they leave the mask, and some cars from before a mask stay shown | **open** |
+| [mask-of-one-radar-hides-boat-from-all](mask-of-one-radar-hides-boat-from-all.md) | A mask for one radar hid the boats that other sensors saw too | fixed |
 | [merged-ship-stays-hidden](merged-ship-stays-hidden.md) | After a takeover or a handoff, a ship that was wrongly merged stays hidden far beyond 400 m | fixed |
 | [misaligned-radar-doubles-ships](misaligned-radar-doubles-ships.md) | A radar that started degrees off showed every ship twice | fixed |
 | [misaligned-radar-over-few-ships](misaligned-radar-over-few-ships.md) | A radar that was 1.5° off over a few ships could double one for minutes | fixed |
@@ -661,27 +702,34 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [radar-shadow-erases-name](radar-shadow-erases-name.md) | A dark ship came out of a radar's shadow as a new track, with no trace of her name | fixed |
 | [radar-track-live-beside-named-flight](radar-track-live-beside-named-flight.md) | An aircraft with a transponder can have a second, nameless live track for over 10 s | fixed |
 | [rafted-ship-leaves-the-screen](rafted-ship-leaves-the-screen.md) | One of two named ships that lie side by side in an anchorage leaves the screen until her next fix | fixed |
+| [raised-mask-hides-vessels](raised-mask-hides-vessels.md) | A mask that began above the sea hid the vessels under it, and "who was there" listed them | fixed |
 | [real-coast-doubles](real-coast-doubles.md) | On the simulated coast with awkward sensors, about two objects of 60,000 are live twice for over 10 s in two minutes | **open** |
 | [removed-ship-returns-after-power-cut](removed-ship-returns-after-power-cut.md) | After a power cut, a ship that was ended or merged on a shard's edge could come back, and a survivor could jump to the other ship | fixed |
+| [restart-after-vouch-renumbers](restart-after-vouch-renumbers.md) | A restart between two vouches gave every moving ship a new id, though the disks were intact | fixed |
 | [rough-fix-rafts-a-ship](rough-fix-rafts-a-ship.md) | One rough fix rafts a ship to her neighbour, while her own berth keeps a track too | fixed |
 | [rough-height-doubles-aircraft](rough-height-doubles-aircraft.md) | A radar's rough heights made an aircraft live twice, for minutes | fixed |
 | [rough-sensor-drags-ship-at-rest](rough-sensor-drags-ship-at-rest.md) | A rough second sensor that gives a ship's identity drags it, at rest, up to a kilometre from its own sharp fixes | fixed |
 | [second-merge-undoes-first](second-merge-undoes-first.md) | Merging a survivor into a third track undoes the first merge | fixed |
 | [second-track-under-a-lone-radar](second-track-under-a-lone-radar.md) | Under faults, a ship on a shard's edge under one radar could get a second track that was never merged | fixed |
 | [seldom-heard-ship-gets-new-tracks](seldom-heard-ship-gets-new-tracks.md) | A ship that reports every six minutes gets a new track each time, if a radar nearby does not see her | fixed |
+| [shadow-loses-boat-to-a-mask](shadow-loses-boat-to-a-mask.md) | A boat that was unseen for 30 s in a mask, and did not hold her course and speed, was never shown again | fixed |
 | [shared-mmsi-hides-boats-at-rest](shared-mmsi-hides-boats-at-rest.md) | Boats at rest that shared an MMSI and stated no speed had one track between them | fixed |
 | [ship-in-shadow-loses-name-to-neighbour](ship-in-shadow-loses-name-to-neighbour.md) | A ship that turns into a radar shadow can lose her name to the nameless boat that sailed near her | fixed |
 | [ship-in-shadow-stays-in-doubt](ship-in-shadow-stays-in-doubt.md) | A ship stays unconfirmed in a radar's shadow, or loses her name, if a nameless boat first shows as her echo ends | **open** |
 | [ship-replaced-during-outage](ship-replaced-during-outage.md) | A ship that takes another's very berth in an outage bears its name, and an ended boat returns if it and a neighbour both turned | **open** |
 | [ship-retakes-neighbours-echo](ship-retakes-neighbours-echo.md) | A ship that states no size took a nameless neighbour's echo while her own was just getting a track, and was live twice for over 10 s | fixed |
 | [ship-takes-named-neighbours-echo](ship-takes-named-neighbours-echo.md) | A ship that states no size could keep a named neighbour's echo for its own | fixed |
+| [ship-with-no-speed-is-live-twice](ship-with-no-speed-is-live-twice.md) | A ship that stated no speed, and was heard once a minute, could be live twice until her third fix | fixed |
 | [ships-doubled-in-deep-overload](ships-doubled-in-deep-overload.md) | Far past its capacity, a cluster could give a lost ship's id to a neighbour, which counted as two live tracks for some seconds | fixed |
 | [ships-in-one-resolution-cell](ships-in-one-resolution-cell.md) | Two nameless craft that every sensor sees as one echo are shown as one | unavoidable |
 | [silent-raft-live-beside-its-beacon](silent-raft-live-beside-its-beacon.md) | A raft and its beacon became two live tracks once their sensors had fallen silent | fixed |
+| [split-hull-with-a-neighbour](split-hull-with-a-neighbour.md) | One in 25 nameless hulls whose echo splits is live twice for up to 31 s if boats sail within 300 m of it | **open** |
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stale-velocity-doubles-a-ship](stale-velocity-doubles-a-ship.md) | A long ship that repeats an old course is live twice, at her antenna and at her echo | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
+| [steadily-late-ship-is-never-shown](steadily-late-ship-is-never-shown.md) | A ship under way whose fixes are steadily 6 s or more later than the rest of her sensor's is never live, and can leave the screen | **open** |
 | [steady-ships-lose-ids-in-an-outage](steady-ships-lose-ids-in-an-outage.md) | After a minute's outage, about one steady nameless ship in ten still gets a new id, and in two runs with 60,000 objects all did | **open** |
+| [stopped-shard-still-doubles-some](stopped-shard-still-doubles-some.md) | A casualty, or a craft in a crowd, that sails out of a stopped shard can be live twice | **open** |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
 | [takeover-changes-some-small-worlds](takeover-changes-some-small-worlds.md) | A takeover still changes how some craft is shown, for over 24 s, in about one small world in eighty | **open** |
 | [takeover-doubts-turning-aircraft](takeover-doubts-turning-aircraft.md) | After a takeover, a nameless aircraft that turns can be unconfirmed for over 24 s, where it would have been live | fixed |
@@ -698,9 +746,12 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [unfed-flight-stays-live](unfed-flight-stays-live.md) | A nameless aircraft under slow radars can be live twice for over 10 s | fixed |
 | [unsized-ship-takes-nameless-neighbours-echo](unsized-ship-takes-nameless-neighbours-echo.md) | A ship that states no size can take a nameless boat in line with her for her echo, which hides the boat | **open** |
 | [untraced-doubles-under-faults](untraced-doubles-under-faults.md) | In a deep overload, an object is now and then live twice for over 10 s | **open** |
+| [untraced-jumps-of-tracks](untraced-jumps-of-tracks.md) | A resting ship's speed has jumped to 8 m/s, and a sound radar was once shifted by 1,500 m | **open** |
 | [upgrade-in-a-storm-doubles-objects](upgrade-in-a-storm-doubles-objects.md) | After all nodes restarted in a storm, a track that lived on stray plots could double its ship | fixed |
+| [vanished-aircraft-lives-on-anothers-plots](vanished-aircraft-lives-on-anothers-plots.md) | The name of an aircraft that has vanished lives on another's plots | fixed |
 | [vouch-undoes-merge](vouch-undoes-merge.md) | A vouch undoes a merge across a shard edge | fixed |
 | [wild-first-fix-shown](wild-first-fix-shown.md) | A ship whose very first fix is wild is also shown at that place, unconfirmed, until its next fix | unavoidable |
+| [wild-fix-moves-anchored-ship](wild-fix-moves-anchored-ship.md) | With no radar, one wild fix moves a ship at anchor by up to 720 m, until her next fix | **open** |
 | [wrong-kind-or-height-doubles-a-craft](wrong-kind-or-height-doubles-a-craft.md) | A few plots of another craft give a track a wrong kind or height, and it is then live twice | fixed |
 
 ## Overload
@@ -713,6 +764,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
 | [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | fixed |
 | [cold-cluster-is-late-on-a-starved-host](cold-cluster-is-late-on-a-starved-host.md) | A new national cluster may publish late while its machines lose much of their CPU | **open** |
+| [distress-in-a-large-body-waits-its-turn](distress-in-a-large-body-waits-its-turn.md) | In a flood, distress in a body of over 32 KiB waits behind its sender's other large bodies | **open** |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
@@ -734,13 +786,17 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [mute-needs-the-controller](mute-needs-the-controller.md) | Without the controller, an admin cannot mute a sensor that floods the cluster | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | fixed |
+| [narrow-links-stall-and-save-less](narrow-links-stall-and-save-less.md) | On links with about half of what they need, connections stall, leaders resign, and too little is saved | **open** |
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
+| [overload-bounds-hold-for-most-seeds](overload-bounds-hold-for-most-seeds.md) | In some simulated overloads, over 1% of reports are left in doubt, or a takeover refuses some | **open** |
 | [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
+| [queue-after-a-fault-is-called-overload](queue-after-a-fault-is-called-overload.md) | Reports that have waited 3 s through a fault can be refused as `overload` by a worker with time for them | **open** |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
 | [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | **open** |
+| [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can warm up for minutes, or be given work too soon | **open** |
 | [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
 | [screens-scatter-at-scale](screens-scatter-at-scale.md) | With 500 screens and 1,000,000 reports a second, screens scatter over the nodes and fall up to 11 s behind | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
@@ -750,6 +806,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [standbys-apply-every-row](standbys-apply-every-row.md) | Standbys apply every row themselves, since the worker's reads leave its summaries empty | fixed |
 | [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | fixed |
+| [untraced-refusals-and-slowness](untraced-refusals-and-slowness.md) | A steady sender has been refused beside many readers, and a healthy node has called itself slow | **open** |
+| [window-is-no-bound](window-is-no-bound.md) | Short of CPU, a gateway takes on more than its workers can refuse in time, and reports take up to 23 s | **open** |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
 
 ## Zones and rules
@@ -761,8 +819,10 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [alerts-only-counted-below-limits](alerts-only-counted-below-limits.md) | Occurrences get no alert though every stated limit has room | fixed |
 | [anchored-ship-called-dark](anchored-ship-called-dark.md) | Radar noise has ships at anchor called `dark` after 180 s, not 600 | fixed |
 | [briefly-heard-ship-beside-silent-shard](briefly-heard-ship-beside-silent-shard.md) | A ship that was heard too briefly to be confirmed raised no alert while a shard was away for two minutes | fixed |
+| [briefly-heard-ship-is-called-late](briefly-heard-ship-is-called-late.md) | A ship that is heard only once in a zone raises her alert 30 minutes later | **open** |
 | [briefly-heard-ship-is-not-judged](briefly-heard-ship-is-not-judged.md) | A track that is never confirmed, and ends with fewer than ten updates, raises no alert | fixed |
 | [circling-ship-never-loiters](circling-ship-never-loiters.md) | A ship that circles 350 m from one place never raises `loiter`, whose limit is 500 m | fixed |
+| [collision-misjudges-turning-ships](collision-misjudges-turning-ships.md) | With rough radar, `collision` misses ships that meet in a turn, and calls ships abreast in a bend | **open** |
 | [confirmed-zone-goes-unjudged](confirmed-zone-goes-unjudged.md) | After a takeover, ships cross a confirmed zone's line and raise no alert | fixed |
 | [cross-ignores-height](cross-ignores-height.md) | An airliner at 10,000 m sets off a line that ends at 100 m | fixed |
 | [crossing-lost-while-unconfirmed](crossing-lost-while-unconfirmed.md) | A crossing raises nothing if its track changes shard or worker while unconfirmed | fixed |
@@ -772,6 +832,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [dark-misses-ship-silent-before-rule](dark-misses-ship-silent-before-rule.md) | `dark` never called a ship that was already silent when the first such rule was put | fixed |
 | [dark-ship-crosses-narrow-zone-uncalled](dark-ship-crosses-narrow-zone-uncalled.md) | A ship that is already dark crosses a narrow zone and raises nothing | fixed |
 | [dead-radar-alert-crowded-out](dead-radar-alert-crowded-out.md) | A dead radar's alert closes as if it had recovered, once 500 sensors with earlier names are silent | fixed |
+| [dead-receiver-can-pass-for-working](dead-receiver-can-pass-for-working.md) | A ship whose receiver died before a `dark` rule was put is now and then called dark | **open** |
 | [descending-aircraft-warned-late](descending-aircraft-warned-late.md) | An aircraft that descends into another gets 15 s of warning, whatever `tcpa_s` is | fixed |
 | [drag-alarm-outlasts-drag-of-sheering-ship](drag-alarm-outlasts-drag-of-sheering-ship.md) | A `drag` alarm stays active after the anchor holds again, for as long as the ship swings widely | fixed |
 | [drifting-boat-called-dragging](drifting-boat-called-dragging.md) | A boat that drifts through an anchorage at under a knot raises `drag`, though it never anchored | unavoidable |
@@ -780,6 +841,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [exception-raises-alerts-anew](exception-raises-alerts-anew.md) | Adding one exception to a rule ends the alerts of all ships inside, and raises them anew | fixed |
 | [false-fixes-raise-alarm-in-mixed-cluster](false-fixes-raise-alarm-in-mixed-cluster.md) | Beside a node of 0.12.0, a few false fixes raised a zone's alarm | fixed |
 | [former-shapes-fill-room-of-zones](former-shapes-fill-room-of-zones.md) | The former shapes of redrawn zones could fill the room for zones and watch lists | fixed |
+| [hovering-helicopter-has-30-metres](hovering-helicopter-has-30-metres.md) | `collision` lets an aircraft pass as close as 30 m to a hovering helicopter | **open** |
 | [identify-disables-dark](identify-disables-dark.md) | `identify` on a silent ship switches its `dark` alert off for good | fixed |
 | [interface-saves-unknown-kind-of-identity](interface-saves-unknown-kind-of-identity.md) | A program can save `Callsign:SVAB2` in a watch list or an exception, though no feed reports it | fixed |
 | [late-list-misses-ended-ship](late-list-misses-ended-ship.md) | A listed ship that comes and goes while its shard cannot get the list raises no alert | fixed |
@@ -810,10 +872,12 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [turn-between-reports-is-not-foreseen](turn-between-reports-is-not-foreseen.md) | `collision` cannot foresee a turn that a ship begins after its last report | unavoidable |
 | [turning-ship-warned-late](turning-ship-warned-late.md) | `collision` warns late or never of a ship in a steady turn | fixed |
 | [unconfirmed-track-never-judged](unconfirmed-track-never-judged.md) | A track that stays unconfirmed is judged by no zone or watch list | fixed |
+| [untraced-late-zone-alerts](untraced-late-zone-alerts.md) | A zone's alert once never came, and a `dark` alert once came 4.7 s late | **open** |
 | [yaw-raises-collision-alarms](yaw-raises-collision-alarms.md) | A ship that only yaws raises false alarms of `collision` | fixed |
 | [zone-benchmark-does-not-finish](zone-benchmark-does-not-finish.md) | With thousands of zones over a coast, alerts come seconds late | fixed |
 | [zone-change-misjudged-beside-old-node](zone-change-misjudged-beside-old-node.md) | During an upgrade, a node of 0.13.0 that takes over a shard just after a zone has changed misjudges ships that passed before the change | **open** |
 | [zone-changes-as-its-worker-does](zone-changes-as-its-worker-does.md) | A zone that was put or redrawn just as a shard changed its worker called ships that had passed there before, and missed those in a part that it lost | fixed |
+| [zone-dated-ahead-cuts-ways](zone-dated-ahead-cuts-ways.md) | A zone that was put by a node with a fast clock can later misjudge a ship, once | **open** |
 | [zone-ids-that-are-not-kept](zone-ids-that-are-not-kept.md) | An import takes zone ids that collide, or that can never be deleted | fixed |
 | [zone-unjudged-after-two-minutes-without-it](zone-unjudged-after-two-minutes-without-it.md) | If none of a shard's living replicas can get a confirmed zone for two minutes, it judges without it | fixed |
 
@@ -828,6 +892,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [b5-read-misses-moved-cell](b5-read-misses-moved-cell.md) | With over 16 shards, a read lacked a moved cell's tracks until the node learnt of the move | fixed |
 | [b7-old-hidden-track-goes-back-in-version](b7-old-hidden-track-goes-back-in-version.md) | A read by id gave an older version than the stream did, for a track that changed shard while hidden and ended under 0.4.0 or earlier | fixed |
 | [b8-trail-changes-when-cell-moves](b8-trail-changes-when-cell-moves.md) | When a silent track went to another shard, its trail could gain a point, or its last point could move | fixed |
+| [backlog-gives-masked-track-a-history](backlog-gives-masked-track-a-history.md) | A backlog put masked echoes into playback | fixed |
 | [backup-records-wrong-gaps](backup-records-wrong-gaps.md) | A backup could record a gap that was too narrow, or one that was none | fixed |
 | [brief-slowdown-ends-export](brief-slowdown-ends-export.md) | Two seconds of S3's throttling ended an export | fixed |
 | [checker-compared-a-held-updates-epoch](checker-compared-a-held-updates-epoch.md) | The checker said that two streams differed when one had rightly held an update back | fixed |
@@ -914,6 +979,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
 | [playback-and-files-differ-between-reports](playback-and-files-differ-between-reports.md) | Playback, the incident's player and the exports disagree about ships between two reports | fixed |
+| [playback-by-identity-stops-unannounced](playback-by-identity-stops-unannounced.md) | A playback by identity can leave out tracks beyond 1,000 a quarter of an hour, and not say so | **open** |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | fixed |
@@ -933,6 +999,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
 | [read-by-id-skips-the-barrier](read-by-id-skips-the-barrier.md) | A read by id can give an older version than a client has seen, at a node that is just hearing of the track | fixed |
 | [replaced-archive-hides-lost-alerts](replaced-archive-hides-lost-alerts.md) | Once a lost archive was replaced, the closed alerts that only it had were missing with no gap | fixed |
+| [restarted-node-cuts-bearings-in-silence](restarted-node-cuts-bearings-in-silence.md) | A restarted node lists only 16 of a sensor's bearings, and does not say that there were more | **open** |
 | [restarted-node-lacks-bearings](restarted-node-lacks-bearings.md) | A node that had been down showed none of the bearings that came meanwhile | fixed |
 | [restore-after-rewind-omits-ships](restore-after-rewind-omits-ships.md) | A backup that spanned a return to old disks played the minutes after it wrongly, and named no gap | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
@@ -947,6 +1014,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [restored-search-misses-parts](restored-search-misses-parts.md) | After a restore, a ship that was live at the backup is not found by a part of its identity or id | fixed |
 | [restored-track-goes-back-after-clock-step](restored-track-goes-back-after-clock-step.md) | After a restore, a step back of the clock made restored tracks go back in version, and cut their trails | fixed |
 | [restored-track-lacks-identity-corrected](restored-track-lacks-identity-corrected.md) | A restored track that was live at the backup no longer said that a supervisor had set its identity | fixed |
+| [rewound-shard-names-no-gap](rewound-shard-names-no-gap.md) | If all copies of one shard go back across a reboot, reads can call the lost time whole | **open** |
+| [search-heeds-punctuation](search-heeds-punctuation.md) | A search for "st maria" does not find ST. MARÍA-2 | **open** |
 | [search-lists-plots-merged-unseen](search-lists-plots-merged-unseen.md) | Search listed tracks as `merged` that were never on a screen | fixed |
 | [search-misses-a-track-as-it-ends](search-misses-a-track-as-it-ends.md) | A search could miss a track that ended while it ran | fixed |
 | [search-misses-an-ended-track](search-misses-an-ended-track.md) | A search by part of an identity can miss an ended track, and not say that it is incomplete | fixed |
@@ -958,6 +1027,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [silent-ship-lost-after-gap-in-restore](silent-ship-lost-after-gap-in-restore.md) | After a restore with a gap, playback omitted silent ships from a time that it called whole | fixed |
 | [slow-clock-empties-playback](slow-clock-empties-playback.md) | One start with a slow clock emptied playback for good, as far back as the clock was wrong | fixed |
 | [slow-clock-leaves-false-gap](slow-clock-leaves-false-gap.md) | After a start with a slow clock, the archive claimed for good to lack observations that it had | fixed |
+| [slow-ships-trail-skips-a-point-after-takeover](slow-ships-trail-skips-a-point-after-takeover.md) | After a takeover and a handoff, the trail of a ship at rest could have a gap of up to 23 s | fixed |
 | [stray-into-empties-incident-actions](stray-into-empties-incident-actions.md) | One correction with an unused `into` removes all logged actions from incidents | fixed |
 | [trail-point-too-soon-at-handoff](trail-point-too-soon-at-handoff.md) | Where a track changes shard or falls silent, its trail could have two points under 2 s apart | fixed |
 | [trail-points-under-2s-apart](trail-points-under-2s-apart.md) | A trail had points under 2 s apart at the turn of each minute | fixed |
@@ -965,6 +1035,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [twice-restored-playback-shows-ghosts](twice-restored-playback-shows-ghosts.md) | After a second restore, playback showed the first backup's ships as live again | fixed |
 | [two-streams-name-different-epochs](two-streams-name-different-epochs.md) | Two update streams can name different epochs for one version of a track | fixed |
 | [unmounted-archive-reads-as-empty](unmounted-archive-reads-as-empty.md) | A node that started without its archive's mount answered that the past was empty | fixed |
+| [untraced-wrong-playback](untraced-wrong-playback.md) | Playback has shown a ship twice, outside its box, or 300 m behind | **open** |
 | [upgrade-from-0-9-changes-last-trails](upgrade-from-0-9-changes-last-trails.md) | After an upgrade from 0.9.0, a trail of the last minutes before it can gain or swap a few points | **open** |
 | [view-keeps-old-name](view-keeps-old-name.md) | Views kept a ship's old name until its next report | fixed |
 | [young-cursor-lost-with-replicas](young-cursor-lost-with-replicas.md) | Replacing nodes or disks in turn loses cursors that are 20 s old | fixed |
@@ -980,12 +1051,17 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
 | [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changed the console's buttons only after a reload | fixed |
 | [closed-call-shown-as-cancelled](closed-call-shown-as-cancelled.md) | An open log said that a call was cancelled when a colleague had only closed it | fixed |
+| [colleague-is-not-told-of-a-change](colleague-is-not-told-of-a-change.md) | An officer is not told when their sector is deleted, or when an End is undone | **open** |
+| [console-discards-unfinished-work](console-discards-unfinished-work.md) | The console can discard a half-typed MAYDAY, a note or a drawn zone | **open** |
 | [console-export-denies-gap](console-export-denies-gap.md) | After a restore, the console's export said that all observations were kept | fixed |
+| [console-misleads-in-small-ways](console-misleads-in-small-ways.md) | Some of the console's lists, exports and messages mislead | **open** |
 | [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
 | [departed-ship-nameless-in-playback](departed-ship-nameless-in-playback.md) | A ship that left over ten minutes ago opened in playback with no name | fixed |
 | [double-click-frees-sector](double-click-frees-sector.md) | A double click on Take or Relieve left the sector with nobody | fixed |
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [ended-ship-looks-silent](ended-ship-looks-silent.md) | A ship that a supervisor ended looks as if she had fallen silent, and search misses "IMO: 9321483" | fixed |
+| [exercise-differs-from-its-incident](exercise-differs-from-its-incident.md) | An incident that is run as an exercise differs from what the console showed, and does not say so | **open** |
+| [exports-of-an-exercise-look-real](exports-of-an-exercise-look-real.md) | Nothing that is exported from an exercise says that it was one | **open** |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [follow-in-playback-hides-controls](follow-in-playback-hides-controls.md) | Follow in playback replaces the controls with "Loading…" every two seconds | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
@@ -1011,6 +1087,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
 | [pasted-table-is-refused](pasted-table-is-refused.md) | A pasted table of MMSIs is refused for its heading or its names | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
+| [playback-panel-lags-its-symbol](playback-panel-lags-its-symbol.md) | In Playback, a fast ship's stated position can be a mile behind her symbol | **open** |
 | [player-lacks-callers-words](player-lacks-callers-words.md) | An incident's player lacks the caller's words and the outages | fixed |
 | [pointer-position-goes-stale](pointer-position-goes-stale.md) | The pointer's position stayed as it was when a search moved the map | fixed |
 | [positions-as-people-write-them](positions-as-people-write-them.md) | The console misreads a longitude that lacks a nought, and refuses many usual ways to write a position | fixed |
@@ -1027,6 +1104,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
 | [typed-radius-loses-its-point](typed-radius-loses-its-point.md) | A zone's radius that was typed as 185.2 was saved as 2185 | fixed |
 | [undo-cannot-settle-an-end](undo-cannot-settle-an-end.md) | Undo answers 503 for an End that was never carried out, and its row still says Ended | fixed |
+| [watch-list-misreads-pasted-rows](watch-list-misreads-pasted-rows.md) | A pasted watch list can gain a phone number, list a ship twice, or drop a mistyped MMSI in silence | **open** |
+| [watch-list-refuses-usual-columns](watch-list-refuses-usual-columns.md) | A pasted watch list is refused whole if it has a call sign, a row number or a date | **open** |
 | [watch-list-takes-impossible-numbers](watch-list-takes-impossible-numbers.md) | A watch list saved an IMO number with a wrong check digit, and took an MMSI that had lost its zeros for one | fixed |
 | [who-was-here-takes-only-days](who-was-here-takes-only-days.md) | "Who was here?" takes only days and saved zones, and omits the time of leaving | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
@@ -1082,6 +1161,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [feed-writes-after-close](feed-writes-after-close.md) | A feed that closed gave up its spool while its threads still wrote there | fixed |
 | [first-ais-backlog-on-narrow-link](first-ais-backlog-on-narrow-link.md) | An untimed AIS backlog that took over a second to arrive at a new feed was dated up to minutes late | fixed |
 | [first-ais-backlog-that-drains-slowly](first-ais-backlog-that-drains-slowly.md) | An untimed AIS backlog at the start of a link was dated whole minutes late, if it drained slowly | fixed |
+| [first-ais-reports-wait](first-ais-reports-wait.md) | A new AIS link's first reports wait 2 to 11 s, and a slow backlog hides its ships until it has drained | **open** |
 | [first-datagrams-beside-changing-ports](first-datagrams-beside-changing-ports.md) | The first three datagrams of a UDP sender's backlog were dated as new, if another sender on its host kept changing its port | fixed |
 | [full-spool-never-recovers](full-spool-never-recovers.md) | A feed whose spool filled its disk never forwards again | fixed |
 | [gps-tag-sticks-to-next-ship](gps-tag-sticks-to-next-ship.md) | One device's tag block dates another sender's AIS reports | fixed |
@@ -1115,6 +1195,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [other-status-read-as-a-ships](other-status-read-as-a-ships.md) | A table's `Target status` or `GPS status` is read as a ship's navigational status | fixed |
 | [outage-is-not-called-incomplete](outage-is-not-called-incomplete.md) | When the cluster lost its majority, `nmea` and `asterix` fell silent and raised no alarm | fixed |
 | [outage-report-stored-twice](outage-report-stored-twice.md) | A report from a feed's outage is stored twice if history cannot be read as it is sent again | fixed |
+| [outage-reports-wait-for-every-shard](outage-reports-wait-for-every-shard.md) | No report from a feed's outage is stored while any one shard is down | **open** |
 | [own-certificate-on-loopback](own-certificate-on-loopback.md) | With the operator's certificate, a node on loopback served TLS but advertised `http://` | fixed |
 | [packed-time-read-as-1977](packed-time-read-as-1977.md) | A time such as 240314091510 was read as milliseconds, and so as 1977 | fixed |
 | [pair-under-one-name-hides-dead-feed](pair-under-one-name-hides-dead-feed.md) | With the shipped service file, the death of one feed of a pair was never noticed | fixed |
@@ -1142,6 +1223,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
 | [sbs-multilateration-read-as-adsb](sbs-multilateration-read-as-adsb.md) | Multilateration in BaseStation MSG lines is read as ADS-B, which doubles the aircraft | fixed |
 | [second-radars-target-dropped](second-radars-target-dropped.md) | Of two radars on one link, the second's targets are dropped as repeats | fixed |
+| [second-replay-passes-the-guard](second-replay-passes-the-guard.md) | A second replay can get among real ships that began to report during the first | **open** |
 | [sender-close-race](sender-close-race.md) | A packet that is sent while the `Sender` closes never gets a receipt | fixed |
 | [sender-never-offers-backlog](sender-never-offers-backlog.md) | While any row was refused, the Java sender never offered what had waited through an outage | fixed |
 | [sensor-called-silent-early](sensor-called-silent-early.md) | A sensor that fell silent just before its node died was called silent up to 5 s early | fixed |
@@ -1153,6 +1235,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [slow-plotter-shown-old-picture](slow-plotter-shown-old-picture.md) | A slow plotter is given a picture that is many rounds old | fixed |
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
+| [source-learns-its-outages](source-learns-its-outages.md) | A receiver that keeps failing is called silent later each time | **open** |
+| [source-with-no-ships-is-called-well](source-with-no-ships-is-called-well.md) | An AIS source that stops sending ships is called well while it sends its own position | **open** |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
 | [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | **open** |
 | [stopped-replay-passes-the-guard](stopped-replay-passes-the-guard.md) | A replay that had been stopped was let in among real traffic with no check | fixed |
@@ -1191,9 +1275,12 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [g3-overload-bounds-loosened](g3-overload-bounds-loosened.md) | Other bounds of the overload tests were loosened when the design changed | fixed |
 | [g7-small-worlds-bounds](g7-small-worlds-bounds.md) | A few small worlds look different in a cluster, and the tests allow for that and for broken worlds | **open** |
 | [g9-outage-test-avoids-neighbours](g9-outage-test-avoids-neighbours.md) | The test of a ten-minute outage had only ships that were 10 km apart | fixed |
+| [healthy-drain-says-a-node-waits](healthy-drain-says-a-node-waits.md) | A healthy `drain` or `remove` sometimes said that a node was waiting | fixed |
 | [healthy-remove-sounds-like-fault](healthy-remove-sounds-like-fault.md) | A healthy `remove` said of each other node that it was waiting | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
+| [port-forward-is-refused](port-forward-is-refused.md) | The manual's check of a Kubernetes cluster through `port-forward` cannot connect | **open** |
+| [power-cut-leaves-abandoned-folders](power-cut-leaves-abandoned-folders.md) | A power cut amid `add` or `drain` can leave `abandoned/` folders, though nothing was lost | **open** |
 | [read-only-root-stops-node](read-only-root-stops-node.md) | A node does not start if its folder or the temporary folder is read-only | fixed |
 | [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
 | [saved-never-published-in-overload](saved-never-published-in-overload.md) | A checker that was held up for 100 s reported saved observations as lost | fixed |
