@@ -1,4 +1,4 @@
-package harborwatch.api.picture;
+package harborwatch.api.corrections;
 
 import harborwatch.api.alerts.NoteEndpoints;
 import harborwatch.api.http.Access;
