@@ -39,6 +39,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [twelve-machines](twelve-machines.md) | Do twelve machines carry 4,000,000 a second through a power cut? | No: 750,000 with their screens, and with some long doubles | Yes |
 | [second-redesigns-under-trial](second-redesigns-under-trial.md) | Do the later redesigns of 0.14.0 hold beside 0.13.0? | Yes, after three fixes | Yes |
 | [late-in-a-cold-overload](late-in-a-cold-overload.md) | Why were a new national cluster's first seconds late? | Mostly the load, which started late; also resends, which got their time anew | Yes |
+| [cost-of-0.15.0](cost-of-0.15.0.md) | What did the fixes cost? | About 4% of the storm's work for the CPU | Yes |
 
 ## Logs, commits and the cluster
 

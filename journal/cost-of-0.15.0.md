@@ -1,0 +1,21 @@
+# What the fixes of 0.15.0 cost
+
+This is [the yardstick](yardstick.md) with seed 1501, on a 32-core AMD EPYC, alternating 0.14.0 (ba7e2351) with f336c01a. That commit has the fixes of distress, masks, promise 2, the clock, views and most doubles, and no work on speed.
+Later fixes, mostly of the tracker and of calls, are not in it. Every run is listed, and none lost or doubled a report.
+
+| | 0.14.0 | f336c01a |
+| --- | --- | --- |
+| Storm: worst 10 s p99, ms | 417, 423, 228 | 413, 401, 417 |
+| Storm: observations a CPU second | 40,304, 43,499, 41,095 | 39,266, 39,563, 37,798 |
+| 400,000 a second: µs an observation | 7.98, 8.96, 7.81 | 8.35, 7.55, 8.09 |
+| 400,000 a second: p99 to a screen, ms | 100, 107, 97 | 105, 95, 100 |
+| National: refused, % | 5.6*, 1.2, 6.2 | 1.4, 2.4, 8.2* |
+| National: worst 10 s p99 to a screen, ms | 5,023*, 2,271, 2,351 | 2,191, 2,367, 2,687* |
+| National: µs an observation | 16.6*, 14.5, 16.3 | 15.3, 14.2, 17.1* |
+
+A star marks a run in which the host withheld over 25 CPU seconds. The storm and the steady rate refused nothing.
+
+The storm does about 4% less for its CPU by the medians, and all three runs lie below 0.14.0's. The rest is within the noise. The fixes were not timed one by one.
+The likeliest causes are [the leader's commit](publishing-after-the-leader.md), which takes half as many messages again, and [verdicts that lapse](verdicts-that-lapse.md), which add about 8% to the tracker's counted work.
+
+The yardstick's senders do not go back to a node that has returned, so it does not see [the port that stays shut](bugs/cold-port-takes-senders-back.md).
