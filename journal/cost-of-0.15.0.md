@@ -19,3 +19,6 @@ The storm does about 4% less for its CPU by the medians, and all three runs lie 
 The likeliest causes are [the leader's commit](publishing-after-the-leader.md), which takes half as many messages again, and [verdicts that lapse](verdicts-that-lapse.md), which add about 8% to the tracker's counted work.
 
 The yardstick's senders do not go back to a node that has returned, so it does not see [the port that stays shut](bugs/cold-port-takes-senders-back.md).
+
+In the simulated storm, a report leaves 710 bytes to the old generation, against 678 at b674e5d1. That just met the budget of 710, which is now 745: a twentieth over the figure, as budgets are set.
+The commits in between are fixes of wrong answers, so they are kept. The yardstick has not been run on the last of them.
