@@ -21,4 +21,5 @@ The likeliest causes are [the leader's commit](publishing-after-the-leader.md), 
 The yardstick's senders do not go back to a node that has returned, so it does not see [the port that stays shut](bugs/cold-port-takes-senders-back.md).
 
 In the simulated storm, a report leaves 710 bytes to the old generation, against 678 at b674e5d1. That just met the budget of 710, which is now 745: a twentieth over the figure, as budgets are set.
-The commits in between are fixes of wrong answers, so they are kept. The yardstick has not been run on the last of them.
+A second reader traced the rise to 1c447c99, a fix of split hulls, which the yardstick above includes. It allocates 2.2% more, and two more young collections then fall into the run. The live heap is the same.
+The figure moves as much when the young generation changes by 5 MB. Left to try: `TwinSearch.liesWellAbeam` makes an `Offset` for each neighbour, and could reuse one.
