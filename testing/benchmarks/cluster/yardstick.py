@@ -7,6 +7,7 @@
 
 Name the parts first, or none for all. Options that are not listed here go to load.Load.
 A part that lost or doubled a report, or could not be measured, gives no figures but FAILED, and the status is 1.
+So it is if any 10 s of a part break promise 3, the first ten included.
 """
 
 import argparse
@@ -48,7 +49,7 @@ PARTS = {
         officers=0,
         node_cores=6,
         figures="worst_p99={worst10s:.0f}ms accepted_p99={accepted_worst10s:.0f}ms refused={refused:.2f}% unsaved={unsaved:.2f}%"
-        " per_cpu_s={per_cpu_second:.0f}",
+        " unanswered={unanswered:.0f} per_cpu_s={per_cpu_second:.0f}",
     ),
     "rate": Part(
         "--warm 40 --window 30",
@@ -63,7 +64,9 @@ PARTS = {
         officers=2000,
         node_cores=24,
         core_groups=6,
-        figures="refused={refused:.2f}% screen_worst_p99={screen_worst10s:.0f}ms cpu={us:.2f}us",
+        figures="refused={refused:.2f}% screen_worst_p99={screen_worst10s:.0f}ms cpu={us:.2f}us;"
+        " from the first second: refused={whole_refused:.2f}% screen_worst_p99={whole_screen_worst10s:.0f}ms"
+        " accepted_p99={accepted_worst10s:.0f}ms",
     ),
 }
 
@@ -132,13 +135,17 @@ def load(part: Part, options: argparse.Namespace, further: Sequence[str], on_lin
     return {name: float(value) for name, value in re.findall(r"(\S+)=([0-9.]+)", lines[-1])}
 
 
+def breaks_promise(figures: dict[str, float]) -> bool:
+    return figures["accepted_worst10s"] > PROMISED_MS
+
+
 def describe(part: Part, figures: dict[str, float], cores: int) -> str:
     words = [part.figures.format(us=figures["ns"] / 1000, **figures)]
     words.append("lost={lost:.0f} doubled={phantoms:.0f} load_late={sender_lag:.0f}ms".format(**figures))
     withheld = figures["stolen_s"] + figures["foreign_s"]
     words.append(f"withheld={withheld:.1f}s")
     warnings = {
-        "BREAKS-PROMISE-3": figures["accepted_worst10s"] > PROMISED_MS,
+        "BREAKS-PROMISE-3": breaks_promise(figures),
         "REFUSES-OVER-1%": figures["refused"] > MOST_REFUSED_PERCENT,
         "LOAD-WAS-LATE": figures["sender_lag"] > figures["worst10s"],
         "LOAD-LACKED-FILES": figures["unsent"] > 0,
@@ -167,6 +174,7 @@ def main() -> int:
             cores = len(node_cores(PARTS[name], options))
             figures = load(PARTS[name], options, further, lambda line: print(line, file=sys.stderr, flush=True))
             results.append(f"{name} on {cores} cores: {describe(PARTS[name], figures, cores)}")
+            status |= breaks_promise(figures)
         except Failed as failure:
             results.append(f"{name} FAILED: {failure}")
             status = 1

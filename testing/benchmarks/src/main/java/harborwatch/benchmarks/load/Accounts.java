@@ -57,6 +57,10 @@ final class Accounts {
             numbers.add(shard);
         }
 
+        boolean isEmpty() {
+            return sensors.isEmpty();
+        }
+
         void clear() {
             sensors.clear();
             numbers.clear();

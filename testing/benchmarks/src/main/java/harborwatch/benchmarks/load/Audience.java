@@ -30,11 +30,12 @@ final class Audience implements AutoCloseable {
 
     private volatile boolean closed;
 
-    Audience(Access access, Accounts accounts, Format streamFormat, List<Bbox> officers) throws IOException {
+    Audience(Access access, Homing homing, Accounts accounts, Format streamFormat, List<Bbox> officers)
+            throws IOException {
         List<HarborClient> fromEachNode = IntStream.range(0, access.nodes().size())
                 .mapToObj(node -> connect(access, node))
                 .toList();
-        var updates = new UpdateFollower(fromEachNode, streamFormat, accounts);
+        var updates = new UpdateFollower(fromEachNode, homing, streamFormat, accounts);
         closers.push(updates::close);
         Thread.ofPlatform().name("updates").daemon().start(updates);
         int nodes = access.nodes().size();

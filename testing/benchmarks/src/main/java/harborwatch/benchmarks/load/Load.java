@@ -171,8 +171,10 @@ public final class Load implements Callable<Integer> {
                 Zones.put(client, tape, coasts, zones, seed);
             }
             Costs costs;
-            try (var audience = new Audience(access, accounts, isPlain ? Format.JSON : Format.BINARY, boxes(scenario));
-                    var sensors = new PlainSensors(access, insists)) {
+            try (var homing = new Homing(access);
+                    var audience = new Audience(
+                            access, homing, accounts, isPlain ? Format.JSON : Format.BINARY, boxes(scenario));
+                    var sensors = new PlainSensors(access, homing, insists)) {
                 // Only now, since screens open one after another, and 2,000 take longer than the lead.
                 long startMs = System.currentTimeMillis() + LEAD_MS;
                 System.out.println("Sending to " + nodes.folder + " from " + Instant.ofEpochMilli(startMs));
@@ -349,12 +351,14 @@ public final class Load implements Callable<Integer> {
         printSpans(accounts);
         IntPredicate measured = between(warmS, warmS + windowS);
         Accounts.Totals totals = accounts.totals(measured);
+        Accounts.Totals whole = accounts.totals(_ -> true);
         double cores = costs.nodes.cores(warmS * 1000L, (warmS + windowS) * 1000L);
         System.out.printf(
                 Locale.ROOT,
                 "saved/s=%d unsaved=%.2f%% cores=%.2f ns=%.0f p99=%d worst10s=%d screen_p99=%d screen_worst10s=%d"
                         + " site_mbit=%.0f lost=%d phantoms=%d sender_lag=%d own_cores=%.1f"
-                        + " refused=%.2f%% accepted_worst10s=%d unanswered=%d unsent=%d per_cpu_second=%.0f stolen_s=%.1f foreign_s=%.1f seconds=%d%n",
+                        + " refused=%.2f%% accepted_worst10s=%d unanswered=%d unsent=%d per_cpu_second=%.0f stolen_s=%.1f foreign_s=%.1f seconds=%d"
+                        + " whole_refused=%.2f%% whole_screen_worst10s=%d%n",
                 totals.saved() / windowS,
                 unsavedPercent(totals),
                 cores,
@@ -368,14 +372,16 @@ public final class Load implements Callable<Integer> {
                 totals.phantoms(),
                 senderLagMs.get(),
                 costs.ownCores,
-                100.0 * totals.refused() / totals.timely(),
-                accounts.accepted.worstWindowP99(second -> second >= warmS),
+                refusedPercent(totals),
+                accounts.accepted.worstWindowP99(_ -> true),
                 costs.unansweredAttempts,
                 costs.unsentAttempts,
-                accounts.totals(_ -> true).saved() / costs.nodes.cpuSeconds(),
+                whole.saved() / costs.nodes.cpuSeconds(),
                 costs.stolenS,
                 costs.foreignS,
-                warmS + windowS);
+                warmS + windowS,
+                refusedPercent(whole),
+                screens.worstWindowP99(_ -> true));
         failIf(totals.saved() == 0, "nothing was saved");
         failIf(totals.lost() > 0, totals.lost() + " saved reports were LOST, or not published within 30 s of the end");
         failIf(totals.phantoms() > 0, totals.phantoms() + " reports were DOUBLED, or applied though refused");
@@ -423,6 +429,10 @@ public final class Load implements Callable<Integer> {
 
     private static double unsavedPercent(Accounts.Totals totals) {
         return 100.0 * (totals.timely() - totals.saved()) / totals.timely();
+    }
+
+    private static double refusedPercent(Accounts.Totals totals) {
+        return 100.0 * totals.refused() / totals.timely();
     }
 
     private static long p99(Latency latency, IntPredicate seconds) {

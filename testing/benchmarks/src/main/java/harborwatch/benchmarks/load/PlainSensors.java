@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sensors that each post their own packets in JSON, and never wait for one before the next. A sensor keeps to one node. It gives
- * up on it after 1.5 s, doubling to 6, and resends to the next. It resends what is refused if the reply has {@code Retry-After}.
+ * up on it after 1.5 s, doubling to 6, and resends to the next, until its own answers again. It resends what is refused if the
+ * reply has {@code Retry-After}.
  */
 final class PlainSensors implements AutoCloseable {
     private static final long FIRST_PATIENCE_MS = 1_500;
@@ -69,12 +70,14 @@ final class PlainSensors implements AutoCloseable {
     private final Access access;
     private final boolean insists;
     private final List<HttpClient> clients;
-    private final Map<String, AtomicInteger> nodeBySensor = new ConcurrentHashMap<>();
+    private final Homing homing;
+    private final Map<String, Homing.Route> routeBySensor = new ConcurrentHashMap<>();
     private final AtomicInteger sensors = new AtomicInteger();
     private volatile boolean closed;
 
     /** If it {@code insists}, it also resends the lines that a reply without {@code Retry-After} refuses for overload. */
-    PlainSensors(Access access, boolean insists) {
+    PlainSensors(Access access, Homing homing, boolean insists) {
+        this.homing = homing;
         this.insists = insists;
         this.access = access;
         clients = Stream.generate(() -> HttpClient.newBuilder()
@@ -96,7 +99,9 @@ final class PlainSensors implements AutoCloseable {
         });
         server.start();
         URI url = URI.create("http://localhost:" + server.getAddress().getPort());
-        try (var sensors = new PlainSensors(new Access(List.of(url), "", SSLContext.getDefault()), false)) {
+        var access = new Access(List.of(url), "", SSLContext.getDefault());
+        try (var homing = new Homing(access);
+                var sensors = new PlainSensors(access, homing, false)) {
             for (Tape.Entry entry : tape.entries.subList(0, Math.min(REHEARSED_PACKETS, tape.entries.size()))) {
                 Observations rows = Tape.play(entry, 0, System.currentTimeMillis());
                 sensors.send(rows, (_, _) -> {}, (_, _) -> {});
@@ -112,21 +117,21 @@ final class PlainSensors implements AutoCloseable {
      * @param onRefused told of rows that every attempt so far has refused, and of when they will be sent again
      */
     void send(Observations packet, Settled onSettled, ObjLongConsumer<Observations> onRefused) {
-        AtomicInteger home =
-                nodeBySensor.computeIfAbsent(packet.sensor[0], _ -> new AtomicInteger(sensors.getAndIncrement()));
+        Homing.Route route =
+                routeBySensor.computeIfAbsent(packet.sensor[0], _ -> homing.routeFrom(sensors.getAndIncrement()));
         HttpClient http = clients.get(Math.floorMod(packet.sensor[0].hashCode(), CLIENTS));
         Observations rows = packet;
         var post = new JsonPost(rows);
         long patienceMs = FIRST_PATIENCE_MS;
         boolean isInDoubt = false;
         while (rows.size() > 0 && !closed) {
-            int node = home.get();
+            int node = route.node();
             long sentMs = System.currentTimeMillis();
             HttpResponse<byte[]> reply = attempt(http, post, node, patienceMs);
             if (reply == null || reply.statusCode() >= 500) {
                 unansweredAttempts.increment();
                 isInDoubt = true;
-                home.compareAndSet(node, node + 1);
+                route.onFailure(node);
                 if (System.currentTimeMillis() - sentMs >= patienceMs) {
                     patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
                 }

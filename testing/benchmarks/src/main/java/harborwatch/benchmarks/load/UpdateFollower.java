@@ -19,8 +19,8 @@ import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Follows the update stream from node to node, and reads only its lineage. The Java client's own reader asks for a binary form
- * that 0.9.0 lacks, and for compressed JSON.
+ * Follows the update stream from node to node and back to the first, and reads only its lineage. The Java client's own reader
+ * asks for a binary form that 0.9.0 lacks, and for compressed JSON.
  */
 final class UpdateFollower implements Runnable, AutoCloseable {
     private static final String BINARY = "&format=binary&version=" + UpdateFrame.COMPACT;
@@ -29,13 +29,15 @@ final class UpdateFollower implements Runnable, AutoCloseable {
     private static final Duration JSON_PATIENCE = Duration.ofMillis(1_500);
 
     private final List<HarborClient> clients;
+    private final Homing.Route route;
     private final Format format;
     private final Accounts accounts;
     private final Accounts.Batch batch;
     private String after = "";
     private volatile boolean closed;
 
-    UpdateFollower(List<HarborClient> fromEachNode, Format format, Accounts accounts) {
+    UpdateFollower(List<HarborClient> fromEachNode, Homing homing, Format format, Accounts accounts) {
+        route = homing.routeFrom(0);
         clients = fromEachNode;
         this.format = format;
         this.accounts = accounts;
@@ -45,17 +47,18 @@ final class UpdateFollower implements Runnable, AutoCloseable {
     @Override
     public void run() {
         boolean isJson = format == Format.JSON;
-        for (int attempt = 0; !closed; attempt++) {
+        while (!closed) {
+            int node = route.node();
             batch.clear();
             String path = "/v1/updates?lineage=true" + (isJson ? "" : BINARY) + after;
-            try (InputStream stream =
-                    clients.get(attempt % clients.size()).open(path, isJson ? JSON_PATIENCE : BINARY_PATIENCE)) {
+            try (InputStream stream = clients.get(node).open(path, isJson ? JSON_PATIENCE : BINARY_PATIENCE)) {
                 if (isJson) {
-                    readJson(stream);
+                    readJson(stream, node);
                 } else {
-                    readBinary(stream);
+                    readBinary(stream, node);
                 }
             } catch (IOException nodeIsAway) {
+                route.onFailure(node);
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
             }
         }
@@ -66,8 +69,13 @@ final class UpdateFollower implements Runnable, AutoCloseable {
         closed = true;
     }
 
-    private void readBinary(InputStream stream) throws IOException {
-        while (!closed) {
+    /** It leaves only between batches. */
+    private boolean staysAt(int node) {
+        return !closed && (!batch.isEmpty() || route.node() == node);
+    }
+
+    private void readBinary(InputStream stream, int node) throws IOException {
+        while (staysAt(node)) {
             switch (UpdateFrame.read(stream)) {
                 case UpdateFrame.Updates(int shard, long _, TrackRows tracks, Lineage lineage, long _) -> {
                     for (int entry = 0; entry < lineage.size(); entry++) {
@@ -82,9 +90,9 @@ final class UpdateFollower implements Runnable, AutoCloseable {
     }
 
     /** The stream throws when it ends, so no line is cut short. */
-    private void readJson(InputStream stream) throws IOException {
+    private void readJson(InputStream stream, int node) throws IOException {
         var lines = new BufferedReader(new InputStreamReader(stream, ISO_8859_1), 1 << 16);
-        for (String line; !closed && (line = lines.readLine()) != null; ) {
+        for (String line; staysAt(node) && (line = lines.readLine()) != null; ) {
             if (line.startsWith("{\"cursor\"")) {
                 endBatch(JsonMapper.shared().readTree(line).path("cursor").asString());
             } else {
