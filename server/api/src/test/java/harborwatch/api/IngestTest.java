@@ -13,6 +13,8 @@ import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.Thinning;
 import harborwatch.model.Verdict;
+import harborwatch.model.alert.AlertCommand;
+import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.stream.gateway.Outcome;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -91,6 +94,35 @@ class IngestTest {
                 {"line":6,"reason":"future","detail":"5.1 s ahead; the limit is 5 s"}]}""");
         Observations batch = server.submitted.remove();
         assertThat(Arrays.copyOf(batch.seq, batch.size())).containsExactly(1, 4, 5, 6);
+    }
+
+    @Test
+    void distressThatIsDatedInTheFutureIsRefusedAsAReportButRaisesItsAlert() {
+        var heard = new CopyOnWriteArrayList<AlertCommand>();
+        server.workers = batch -> CompletableFuture.completedFuture(new Outcome(IntStream.of(0, 1)
+                .mapToObj(row -> new Outcome.Refusal(row, Verdict.FUTURE, TIME - 60_000))
+                .toList()));
+        String body = line("ais", 1)
+                + "{'sensor':'ais','seq':2,'time':%d,'lat':1,'lon':1,'identity':'mmsi:972000001'}"
+                        .formatted(TIME + 60_000)
+                        .replace('\'', '"');
+
+        server.desk = _ -> CompletableFuture.failedFuture(new ApiException(503, "no worker"));
+        assertThat(post(body).statusCode()).isEqualTo(503);
+        server.desk = commands -> {
+            heard.addAll(commands);
+            return CompletableFuture.completedFuture(List.of());
+        };
+        JsonNode reply = Json.MAPPER.readTree(post(body).body());
+
+        assertThat(reply.path("refused")
+                        .valueStream()
+                        .map(one -> one.path("reason").asString()))
+                .containsExactly("future", "future");
+        assertThat(heard).singleElement().isInstanceOfSatisfying(AlertCommand.Hear.class, call -> {
+            assertThat(call.signal().identity()).isEqualTo("mmsi:972000001");
+            assertThat(call.signal().madeMs()).isEqualTo(TIME);
+        });
     }
 
     @Test

@@ -14,6 +14,7 @@ import harborwatch.services.Json;
 import harborwatch.services.access.Tokens;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.SensorLedger;
+import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.gateway.Outcome;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -59,6 +60,8 @@ public final class TestServer implements AutoCloseable {
     volatile Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong =
             _ -> CompletableFuture.completedFuture(new ObservationIds());
 
+    volatile AlertDesk desk = _ -> CompletableFuture.completedFuture(List.of());
+
     private final Vertx vertx = Vertx.vertx(new VertxOptions().setPreferNativeTransport(true));
 
     private final PrometheusRegistry metrics = new PrometheusRegistry();
@@ -85,6 +88,7 @@ public final class TestServer implements AutoCloseable {
         List<Endpoints> endpoints = List.of(
                 new IngestEndpoints(
                         recorded,
+                        commands -> desk.submit(commands),
                         ids -> savedAmong.apply(ids),
                         () -> needsAreas,
                         new SensorLedger(limits.sensors(), InstantSource.system()),

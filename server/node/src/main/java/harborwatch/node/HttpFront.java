@@ -207,6 +207,7 @@ final class HttpFront implements AutoCloseable {
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
+                        desk,
                         data.router()::savedAmong,
                         data.router()::needsAreas,
                         ledger,

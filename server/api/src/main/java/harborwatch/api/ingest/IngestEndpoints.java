@@ -26,6 +26,7 @@ import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import harborwatch.services.access.Grant;
 import harborwatch.services.sensors.SensorLedger;
+import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.gateway.SenderQueues;
 import harborwatch.stream.gateway.SenderQueues.Turn;
@@ -67,6 +68,7 @@ public final class IngestEndpoints implements Endpoints {
     private static final String TURN_AT_MS = "turnAtMs";
 
     private final Workers workers;
+    private final AlertDesk desk;
     private final InstantSource clock;
     private final Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong;
     private final BooleanSupplier needsAreas;
@@ -105,6 +107,7 @@ public final class IngestEndpoints implements Endpoints {
     /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}. */
     public IngestEndpoints(
             Workers workers,
+            AlertDesk desk,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
             BooleanSupplier needsAreas,
             SensorLedger sensors,
@@ -113,6 +116,7 @@ public final class IngestEndpoints implements Endpoints {
             InstantSource clock,
             PrometheusRegistry registry) {
         this.workers = workers;
+        this.desk = desk;
         this.clock = clock;
         this.savedAmong = savedAmong;
         this.needsAreas = needsAreas;
@@ -442,7 +446,25 @@ public final class IngestEndpoints implements Endpoints {
                     outcome.cancel(false);
                 }
             });
-            return outcome.thenApplyAsync(answer -> account(lines, answer), this::onLoop);
+            return outcome.thenComposeAsync(
+                    answer -> {
+                        Verdicts verdicts = account(lines, answer);
+                        CallsInReports calls = futureCalls(batch, answer);
+                        return calls.isEmpty()
+                                ? CompletableFuture.completedFuture(verdicts)
+                                : calls.handTo(desk).thenApplyAsync(_ -> verdicts, this::onLoop);
+                    },
+                    this::onLoop);
+        }
+
+        /** A fast clock must not silence distress. Its cancellation is not heard, since its true time is unknown. */
+        private CallsInReports futureCalls(Observations batch, Outcome outcome) {
+            IntStream signalling = outcome.refusals().stream()
+                    .filter(refusal -> refusal.verdict() == Verdict.FUTURE)
+                    .mapToInt(Outcome.Refusal::row)
+                    .filter(row -> DistressLane.isDistress(batch, row) && !UntrackedReport.is(batch, row))
+                    .limit(DistressLane.MOST_A_SECOND);
+            return CallsInReports.of(batch, signalling, Routes.caller(request), clock.millis());
         }
 
         private void reply(Verdicts verdicts, long inSocketMs) {

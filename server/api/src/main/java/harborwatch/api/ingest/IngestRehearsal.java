@@ -78,6 +78,7 @@ public final class IngestRehearsal {
         var outcome = new Outcome(List.of(new Outcome.Refusal(0, Verdict.OVERLOAD, 0)));
         var ingest = new IngestEndpoints(
                 (_, _, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
+                _ -> CompletableFuture.completedFuture(List.of()),
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
                 () -> false,
                 new SensorLedger(limits.sensors(), InstantSource.system()),

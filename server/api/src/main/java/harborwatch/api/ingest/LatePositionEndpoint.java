@@ -1,7 +1,6 @@
 package harborwatch.api.ingest;
 
 import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import harborwatch.api.http.Access;
 import harborwatch.api.http.Endpoints;
@@ -15,16 +14,12 @@ import harborwatch.model.CellMap;
 import harborwatch.model.Cells;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
-import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.Observations;
 import harborwatch.model.UnknownKeys;
 import harborwatch.model.UntrackedReport;
 import harborwatch.model.Verdict;
-import harborwatch.model.alert.AlertCommand;
-import harborwatch.model.alert.AlertOutcome;
-import harborwatch.model.alert.Signal;
 import harborwatch.services.ApiException;
 import harborwatch.services.Json;
 import harborwatch.services.access.Grant;
@@ -34,7 +29,6 @@ import harborwatch.stream.gateway.AlertDesk;
 import harborwatch.stream.gateway.Outcome;
 import io.vertx.ext.web.RoutingContext;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +59,6 @@ public record LatePositionEndpoint(
     private static final int MOST_BYTES = 1 << 20;
     private static final int SEQ_BITS = 52;
     private static final int POSTS_AT_ONCE = 4;
-    private static final int CALLS_AT_ONCE = 50;
 
     /** Distress has permits of its own, so other positions cannot keep it from being heard. */
     private static final int POSTS_WITH_CALLS_AT_ONCE = 128;
@@ -82,9 +75,10 @@ public record LatePositionEndpoint(
             Grant caller = Routes.caller(request);
             long nowMs = clock.millis();
             screen(lines, caller, nowMs);
-            List<AlertCommand> calls = callsIn(lines.batch(), caller, nowMs);
-            CompletableFuture<Void> heard =
-                    calls.isEmpty() ? CompletableFuture.allOf() : holding(postsWithCalls, request, () -> hear(calls));
+            CallsInReports calls = callsIn(lines.batch(), caller, nowMs);
+            CompletableFuture<Void> heard = calls.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : holding(postsWithCalls, request, () -> calls.handTo(desk));
             CompletableFuture<ObjectNode> saved =
                     holding(posts, request, () -> save(lines, isPartial, isResent, unknown, nowMs));
             Replies.when(request, saved.thenCombine(heard, (reply, _) -> reply), reply -> Replies.json(request, reply));
@@ -212,27 +206,9 @@ public record LatePositionEndpoint(
     }
 
     /** Distress is heard whatever its date. */
-    private static List<AlertCommand> callsIn(Observations rows, Grant caller, long nowMs) {
-        var calls = new ArrayList<AlertCommand>();
-        for (int row = 0; row < rows.size(); row++) {
-            char condition = Condition.withBeacon(rows.condition[row], rows.identity[row]);
-            if (Condition.emergency(condition) != Emergency.NONE || Condition.cancels(condition)) {
-                calls.add(new AlertCommand.Hear(
-                        Signal.of(rows, row, condition, Math.min(nowMs, rows.time[row])), caller.id()));
-            }
-        }
-        return calls;
-    }
-
-    private CompletableFuture<Void> hear(List<AlertCommand> calls) {
-        CompletableFuture<Void> done = CompletableFuture.allOf();
-        for (List<AlertCommand> part : Lists.partition(calls, CALLS_AT_ONCE)) {
-            done = done.thenCompose(_ -> desk.submit(part)).thenAccept(outcomes -> {
-                if (outcomes.stream().anyMatch(outcome -> outcome.result() == AlertOutcome.Result.FULL)) {
-                    throw new ApiException(503, "this token has too many open alerts; send these again");
-                }
-            });
-        }
-        return done;
+    private static CallsInReports callsIn(Observations rows, Grant caller, long nowMs) {
+        IntStream signalling = IntStream.range(0, rows.size())
+                .filter(row -> DistressLane.isDistress(rows, row) || Condition.cancels(rows.condition[row]));
+        return CallsInReports.of(rows, signalling, caller, nowMs);
     }
 }
