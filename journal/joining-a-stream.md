@@ -23,6 +23,7 @@ If the worker is dead, passing over its records is right in both cases. Its send
 if the worker had committed the record, and died a microsecond before answering. No client can tell those two apart, and in the second the record is from before the stream. Giving the record, on the other hand, can be seen to be wrong.
 
 A leader could also be elected without the worker's knowledge, commit what it inherited, and die before its own first record. That uses a term and an index, so where the log skips more than one of each, the records are passed over too.
+If that leader [only paused, and then leads on](bugs/paused-successor-repeats-records.md), the log skips nothing. So an epoch's first record says when its replica was elected, and what it inherited is passed over if that was before the stream began.
 
 This removed the merging of several records into one, and the stream's reliance on how many records a worker has in flight.
 

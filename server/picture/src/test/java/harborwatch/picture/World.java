@@ -307,7 +307,9 @@ final class World {
 
     private static LogReader.Entry append(Shard shard, Commit.Draft draft) {
         shard.log.add(new LogReader.Entry(
-                2L * shard.log.size() + shard.skippedIndexes, draft.epoch(), draft.toEntry(new ByteWriter())));
+                2L * shard.log.size() + shard.skippedIndexes,
+                draft.epoch(),
+                draft.toEntry(new ByteWriter(), draft.logTime())));
         return shard.log.getLast();
     }
 }

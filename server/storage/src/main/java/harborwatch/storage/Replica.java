@@ -211,6 +211,12 @@ public final class Replica<M extends LogMachine> implements LogReader {
         }
 
         @Override
+        public long ledForMs() {
+            RunningLog run = keeper.current();
+            return run == null ? 0 : run.ledForMs();
+        }
+
+        @Override
         public void resign(long term) {
             RunningLog run = keeper.current();
             if (run != null) {

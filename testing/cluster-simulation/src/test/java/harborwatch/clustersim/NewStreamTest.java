@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream that begins while a shard has no majority, compared with one that was open on its worker's node. */
 class NewStreamTest {
@@ -91,6 +92,66 @@ class NewStreamTest {
                 .findFirst()
                 .orElseThrow());
         cluster.scheduler.runFor(4_000);
+        cluster.wires.heal();
+        cluster.scheduler.runFor(5_000);
+
+        assertThat(shown).isNotEmpty();
+        assertThat(fresh.ids).isNotEmpty().doesNotContainAnyElementsOf(shown);
+    }
+
+    /** The old worker is alive, and truly says that it had not committed its last records. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void itRepeatsNothingThatASuccessorShowedBeforeItPausedAndThenLedOn(long seed) {
+        var cluster = new SimulatedCluster(seed, 4, 6, 300);
+        cluster.hosts.forEach(Host::start);
+        cluster.scheduler.runFor(3_000);
+        int worker =
+                Objects.requireNonNull(cluster.host(1).process()).leader(SHARD).node();
+        List<Integer> replicas = cluster.replicasOf(SHARD);
+        List<Host> followers = replicas.stream()
+                .filter(node -> node != worker)
+                .map(cluster::host)
+                .toList();
+        List<Listed> old = followers.stream().map(Listed::new).toList();
+        cluster.scheduler.runFor(1_000);
+
+        followers.forEach(host -> cluster.wires.cut(host.node, worker));
+        cluster.scheduler.runFor(200);
+        followers.forEach(host -> cluster.wires.cut(worker, host.node));
+        cluster.scheduler.runFor(50);
+        old.forEach(stream -> stream.ids.clear());
+        // The successor's machine is slow, so the pause comes before its first record.
+        List<SimulatedReplica> successors = followers.stream()
+                .map(host -> Objects.requireNonNull(host.process())
+                        .replicas
+                        .find(SHARD)
+                        .orElseThrow())
+                .toList();
+        long[] freeAtMs = {0};
+        cluster.machineThread = (replica, task) -> {
+            if (successors.contains(replica) && replica.driver.status().leads()) {
+                freeAtMs[0] = Math.max(freeAtMs[0], cluster.scheduler.nowMs()) + 30;
+                replica.after(freeAtMs[0] - cluster.scheduler.nowMs(), task);
+            } else {
+                task.run();
+            }
+        };
+        for (int ms = 0; ms < 3_000 && old.stream().allMatch(stream -> stream.ids.isEmpty()); ms++) {
+            cluster.scheduler.runFor(1);
+        }
+        followers.forEach(Host::pause);
+        var shown = new HashSet<ObservationId>();
+        old.forEach(stream -> shown.addAll(stream.ids));
+        old.forEach(stream -> stream.isClosed = true);
+        cluster.scheduler.runFor(500);
+        var fresh = new Listed(cluster.hosts.stream()
+                .filter(host -> !replicas.contains(host.node))
+                .findFirst()
+                .orElseThrow());
+        cluster.scheduler.runFor(4_000);
+        cluster.machineThread = (_, task) -> task.run();
+        followers.forEach(Host::resume);
         cluster.wires.heal();
         cluster.scheduler.runFor(5_000);
 

@@ -54,6 +54,7 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     private boolean dropped;
     private long pollAtMs;
     private long appendAtMs;
+    private long electedAtMs;
     private boolean losesAnAppend;
     private @Nullable ByteBuffer straggler;
 
@@ -242,7 +243,13 @@ final class SimulatedReplica implements ReplicatedLog, LocalReplicas.Replica, Dr
     }
 
     @Override
+    public long ledForMs() {
+        return process.nowMs() - electedAtMs;
+    }
+
+    @Override
     public void onLeader(int node, long term) {
+        electedAtMs = process.nowMs();
         after(0, () -> {
             process.gossip.onElected(group, node, term);
             if (node == process.node) {

@@ -37,6 +37,11 @@ final class SimulatedShard implements SimulatedReplica.Driven {
         }
 
         @Override
+        public long ledForMs() {
+            return replica.ledForMs();
+        }
+
+        @Override
         public void resign(long term) {
             replica.resign(term);
         }

@@ -47,9 +47,14 @@ final class Joining {
                 && feeds.loop().context().wallTimeMs().getAsLong() >= join.time();
     }
 
-    /** A leader can commit what it inherits and die with no record of its own. But it has used a term, and an index. */
+    /**
+     * A leader can commit what it inherits, and then stop before it has a record of its own. If it leads on, its first says when it
+     * was elected. If not, it has used a term, and an index.
+     */
     private boolean mayFollowUnheardLeader(Commit first) {
-        return first.epoch() > join.heardEpoch() + 1
-                && first.position().index() > scout.position().index() + 2;
+        boolean ledOn = first.epoch() > join.heardEpoch() && first.electedAt() < join.time();
+        return ledOn
+                || (first.epoch() > join.heardEpoch() + 1
+                        && first.position().index() > scout.position().index() + 2);
     }
 }

@@ -68,6 +68,7 @@ public final class RunningLog implements Closeable {
     private volatile long dueMs = Raft.NEVER;
     private volatile boolean stopped;
     private volatile boolean writing;
+    private volatile long electedAtNanos;
 
     // Under the lock.
     private final Raft raft;
@@ -195,6 +196,10 @@ public final class RunningLog implements Closeable {
 
     public boolean areLinksFull() {
         return ask(Raft::areLinksFull);
+    }
+
+    public long ledForMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - electedAtNanos);
     }
 
     public boolean isFed() {
@@ -341,6 +346,7 @@ public final class RunningLog implements Closeable {
 
         @Override
         public void onLeader(int node, long term) {
+            electedAtNanos = System.nanoTime();
             afterTheLock(() -> owner.onLeader(node, term));
         }
 

@@ -64,6 +64,7 @@ public record Commit(
     private static final int SUCCESSIONS = 10;
 
     private static final int SUMMARY_PIECE = Sections.FIRST_OPTIONAL;
+    private static final int ELECTED_AT = Sections.FIRST_OPTIONAL + 1;
 
     private static final int FIRST_VERSION = 1;
 
@@ -83,8 +84,12 @@ public record Commit(
             Ledger ledger,
             TableChanges tables) {
 
-        /** Composes the entry in {@code scratch}, whose earlier content is lost. */
         public ByteBuffer toEntry(ByteWriter scratch) {
+            return toEntry(scratch, 0);
+        }
+
+        /** Composes the entry in {@code scratch}, whose earlier content is lost. */
+        public ByteBuffer toEntry(ByteWriter scratch, long electedAt) {
             scratch.clear();
             writeHead(scratch, epoch, previous, sequence, logTime, dependencies);
             scratch.putSection(ROWS, body -> PackedRows.write(body, tracks));
@@ -94,6 +99,9 @@ public record Commit(
             scratch.putSection(TABLES, tables::write);
 
             scratch.putSection(SUMMARY_PIECE, summaryPiece);
+            if (electedAt != 0) {
+                scratch.putSection(ELECTED_AT, body -> body.putLong(electedAt));
+            }
             return ByteBuffer.wrap(scratch.toBytes());
         }
     }
@@ -165,10 +173,26 @@ public record Commit(
         writeHead(out, epoch, previous, position.sequence(), logTime, dependencies);
         out.putSection(ROWS, rows::writeForReaders);
         out.putSection(RELEASED, body -> body.putLongs(released, released.length));
-        out.putSection(LINEAGE, encodedLineage);
+        out.putSection(LINEAGE, encodedLineage)
+                .putSection(ELECTED_AT, sections().bytes(ELECTED_AT));
         return out.putSection(
                         LEDGER, body -> Ledger.copyForReaders(new ByteReader(encodedLedger), released.length > 0, body))
                 .view();
+    }
+
+    /** The cluster's time when its worker's replica was elected, or 0. Only an epoch's first records say, and none of 0.14.0's. */
+    public long electedAt() {
+        ByteReader stated = sections().reader(ELECTED_AT);
+        return stated.remaining() > 0 ? stated.getLong() : 0;
+    }
+
+    private Sections sections() {
+        var in = new ByteReader(entry).expectVersion("a shard's record", VERSION);
+        in.getVarint();
+        in.getVarint();
+        in.getVarint();
+        in.getLong();
+        return Sections.read("a shard's record", in, SUCCESSIONS);
     }
 
     private static void writeHead(

@@ -54,6 +54,11 @@ public interface ReplicatedLog {
         return false;
     }
 
+    /** How long ago this leader was elected. It committed nothing before then. */
+    default long ledForMs() {
+        return 0;
+    }
+
     /** Gives up leading in this term, to an up-to-date peer if there is one. The term is never led again. */
     void resign(long term);
 }

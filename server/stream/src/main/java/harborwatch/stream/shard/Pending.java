@@ -59,6 +59,9 @@ public final class Pending {
     @Nullable
     public Doubt doubt;
 
+    /** See {@link harborwatch.stream.commit.Commit#electedAt}. */
+    public long electedAt;
+
     public long cutAtMs;
     /** Just before the log got it. */
     public long appendedAtNanos;

@@ -469,7 +469,7 @@ final class Composer {
                         record.summaryPiece,
                         ledger,
                         tableChanges)
-                .toEntry(scratch);
+                .toEntry(scratch, record.electedAt);
     }
 
     private void take(

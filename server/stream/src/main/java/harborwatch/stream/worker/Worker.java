@@ -435,6 +435,7 @@ final class Worker {
             summaries.drop();
         }
         record.summaryPiece = summaries.next();
+        record.electedAt = state.epoch == epoch ? 0 : clusterTime - log.ledForMs();
         record.cutAtMs = lastRecordAtMs;
         record.overlaps = !pending.isEmpty();
         record.mayAdmit = recovery.mayAdmit(lastRecordAtMs);
