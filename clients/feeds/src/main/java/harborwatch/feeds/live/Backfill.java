@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,18 +33,25 @@ final class Backfill {
     /** Each is a file. A busy feed makes so many in half an hour. */
     private static final int MOST_BATCHES = 100_000;
 
-    private record Waiting(long number, BitSet rows, Consumer<Batch> onAnswered) {}
+    private record Waiting(
+            long number, BitSet rows, @Nullable OwnClock datedBy, Consumer<Batch> onAnswered) {}
 
     private final Spool spool;
     private final Function<Observations, CompletableFuture<IntFunction<Answer>>> sender;
     private final RefusalLog refusals;
+    private final ClusterTime time;
     private final Queue<Waiting> waiting = new LinkedBlockingQueue<>();
     private final AtomicLong rowsInMemory = new AtomicLong();
     private final AtomicLong stored = new AtomicLong();
     private final RateLimiter warnings = RateLimiter.create(WARNINGS_A_SECOND);
     private int allowance;
 
-    Backfill(Spool spool, Function<Observations, CompletableFuture<IntFunction<Answer>>> sender, RefusalLog refusals) {
+    Backfill(
+            Spool spool,
+            Function<Observations, CompletableFuture<IntFunction<Answer>>> sender,
+            RefusalLog refusals,
+            ClusterTime time) {
+        this.time = time;
         this.spool = spool;
         this.sender = sender;
         this.refusals = refusals;
@@ -54,8 +62,8 @@ final class Backfill {
     }
 
     /** The batch must stay in the spool until {@code onAnswered} is told that each of those rows is stored or logged. */
-    void add(long number, BitSet rows, Consumer<Batch> onAnswered) {
-        waiting.add(new Waiting(number, rows, onAnswered));
+    void add(long number, BitSet rows, @Nullable OwnClock datedBy, Consumer<Batch> onAnswered) {
+        waiting.add(new Waiting(number, rows, datedBy, onAnswered));
     }
 
     /** A sensor whose clock is slow has nothing refused, and yet no ship on the screen. */
@@ -72,14 +80,17 @@ final class Backfill {
         return stored.get();
     }
 
-    /** For one thread, once in each interval. */
+    /** For one thread, once in each interval. Nothing goes until the cluster's time is known, since a stored time is for good. */
     void sendSome() throws IOException {
         allowance = Math.min(0, allowance) + ROWS_AN_INTERVAL;
-        while (allowance > 0 && rowsInMemory.get() < MOST_ROWS_IN_MEMORY && !waiting.isEmpty()) {
+        while (time.isKnown() && allowance > 0 && rowsInMemory.get() < MOST_ROWS_IN_MEMORY && !waiting.isEmpty()) {
             Waiting next = waiting.remove();
             Batch batch = spool.read(next.number);
             var rows = new Observations();
             next.rows.stream().forEach(row -> rows.add(batch.rows(), row));
+            if (next.datedBy != null) {
+                next.datedBy.correct(rows, time);
+            }
             allowance -= rows.size();
             rowsInMemory.addAndGet(batch.rows().size());
             var _ = sender.apply(rows).thenAccept(answers -> {

@@ -6,7 +6,6 @@ import harborwatch.client.HarborClient;
 import harborwatch.client.RefusedException;
 import harborwatch.client.TooLargeException;
 import harborwatch.feeds.decode.Signals;
-import harborwatch.feeds.decode.Units;
 import harborwatch.model.Condition;
 import harborwatch.model.DistressLane;
 import harborwatch.model.Observations;
@@ -38,9 +37,6 @@ final class CallForwarder {
     private static final int CALLS_PER_REQUEST = 50;
     private static final int MOST_WAITING = 20_000;
     private static final long RETRY_MS = 1_000;
-
-    /** A report is dated as it arrives, and may then wait this long for the end of its burst. */
-    private static final long HELD_MS = 1_500;
 
     /**
      * A call as it is spooled.
@@ -155,12 +151,10 @@ final class CallForwarder {
         return Float.isFinite(value) ? value : null;
     }
 
-    /** A time that is near the machine's was taken from that. A cancellation must be nearer, as it may end an alarm. */
     private Waiting heard(Call call, long heardMs, @Nullable Float speedMps) {
         long leadMs = call.time() - heardMs;
-        long mostLagMs = call.emergency().equals(Call.CANCELLED) ? HELD_MS : Units.MAX_DELAY_MS;
-        boolean mayBeSlow =
-                !time.wasKnownAt(heardMs - originMs - HELD_MS) && leadMs >= -mostLagMs && leadMs <= Units.MAX_LEAD_MS;
+        boolean mayBeSlow = !time.wasKnownAt(heardMs - originMs - OwnClock.HELD_MS)
+                && OwnClock.gave(leadMs, call.emergency().equals(Call.CANCELLED));
         return new Waiting(call, heardMs, speedMps, mayBeSlow ? leadMs : null);
     }
 
@@ -170,7 +164,7 @@ final class CallForwarder {
             return early;
         }
         long saidMs = early.heardMs + early.leadMs + time.correctionMs(originMs);
-        boolean wasSlow = saidMs - early.call.time() > Units.MAX_LEAD_MS + HELD_MS;
+        boolean wasSlow = saidMs - early.call.time() > OwnClock.LEAST_ERROR_MS;
         return new Waiting(wasSlow ? early.call.at(saidMs) : early.call, early.heardMs, early.speedMps, null);
     }
 

@@ -73,6 +73,7 @@ final class Forwarder {
     private final RefusalLog refusals;
     private final CallForwarder calls;
     private final ClusterTime time;
+    private final InstantSource machine;
     private final InstantSource clock;
     private final Consumer<Throwable> onFailure;
     private final Object spooling = new Object();
@@ -111,6 +112,7 @@ final class Forwarder {
         this.refusals = refusals;
         this.calls = calls;
         this.time = time;
+        this.machine = machine;
         clock = time.orElse(machine);
         this.random = random;
         this.onFailure = onFailure;
@@ -225,7 +227,8 @@ final class Forwarder {
             }
             progress = new Progress(progress.source(), progress.reports() + rows.size(), progress.nextSeq());
             number(rows, toNumber);
-            batch = spool.append(progress, rows);
+            boolean isByOwnClock = !isLate && !time.wasKnownAt(time.elapsedMs() - OwnClock.HELD_MS);
+            batch = spool.append(progress, rows, isByOwnClock ? machine.millis() : 0);
             if (batch == null && !isDiskFull) {
                 log.warn("spool-full detail=\"reports are sent unspooled, so a crash would lose the unanswered\"");
                 // The next run goes on from the last number that was spooled, and must not meet these.
@@ -241,7 +244,7 @@ final class Forwarder {
     /** Records that the source was read to its end, so that the next run begins it anew. */
     void forgetPosition() {
         synchronized (spooling) {
-            Batch empty = spool.append(new Progress("", 0, progress.nextSeq()), new Observations(0));
+            Batch empty = spool.append(new Progress("", 0, progress.nextSeq()), new Observations(0), 0);
             if (empty != null) {
                 spool.settle(empty);
             }
@@ -281,7 +284,11 @@ final class Forwarder {
             Pending batch, Observations rows, IntUnaryOperator places, IntFunction<Answer> answers, boolean inDoubt) {
         var again = new Observations();
         var againPlaces = new IntArrayList();
+        boolean knowsAges = time.isKnown();
         long now = clock.millis();
+        long ownClockMs = batch.spooled == null ? 0 : batch.spooled.ownClockMs();
+        boolean isByOwnClock = ownClockMs != 0;
+        boolean mayBeSaved = inDoubt;
         for (int row = 0; row < rows.size(); row++) {
             Answer answer = answers.apply(row);
             Verdict verdict = answer.verdict;
@@ -294,8 +301,14 @@ final class Forwarder {
                 againPlaces.add(places.applyAsInt(row));
             } else if ((verdict == null || verdict == Verdict.LATE || verdict == Verdict.OVERLOAD)
                     && canBeStoredLate(batch, rows, row, ageMs)) {
+                mayBeSaved |= verdict == null;
                 batch.overdue.set(places.applyAsInt(row));
-                backfill.warnIfItCameLate(rows.sensor[row], ageAsItCameMs(batch, ageMs));
+                backfill.warnIfItCameLate(
+                        rows.sensor[row], isByOwnClock ? ownClockMs - rows.time[row] : ageAsItCameMs(batch, ageMs));
+            } else if (verdict == Verdict.LATE && isByOwnClock && !knowsAges && ageMs < Verdict.LATE_AFTER_MS) {
+                // This clock seems slow. The cluster's time, which is asked for meanwhile, will tell.
+                again.add(rows, row);
+                againPlaces.add(places.applyAsInt(row));
             } else if (verdict == null) {
                 refusals.addObservation("unknown", answer.detail, rows, row);
             } else if (inDoubt && (verdict.ignoresRepeats() || ageMs > SURELY_REMEMBERED_MS)) {
@@ -324,6 +337,7 @@ final class Forwarder {
             backfill.add(
                     batch.spooled.number(),
                     batch.overdue,
+                    isByOwnClock ? new OwnClock(ownClockMs, batch.elapsedMs, mayBeSaved) : null,
                     done -> settle(done, done.rows().size()));
         }
     }
