@@ -227,7 +227,7 @@ final class Forwarder {
             }
             progress = new Progress(progress.source(), progress.reports() + rows.size(), progress.nextSeq());
             number(rows, toNumber);
-            boolean isByOwnClock = !isLate && !time.wasKnownAt(time.elapsedMs() - OwnClock.HELD_MS);
+            boolean isByOwnClock = !isLate && OwnClock.mayStillDate(machine.millis(), time);
             batch = spool.append(progress, rows, isByOwnClock ? machine.millis() : 0);
             if (batch == null && !isDiskFull) {
                 log.warn("spool-full detail=\"reports are sent unspooled, so a crash would lose the unanswered\"");

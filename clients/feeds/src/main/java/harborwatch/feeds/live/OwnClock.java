@@ -18,6 +18,15 @@ record OwnClock(long shownMs, long elapsedMs, boolean mayBeSaved) {
     /** A smaller error cannot be told from a source's own true time. */
     static final long LEAST_ERROR_MS = Units.MAX_LEAD_MS + HELD_MS;
 
+    /** When the feed's clock is put forward, a decoder may take the leap for a stall, and go on from the old time for a while. */
+    private static final long AFTER_A_LEAP_MS = 120_000;
+
+    static boolean mayStillDate(long shownMs, ClusterTime time) {
+        long elapsedMs = time.elapsedMs();
+        boolean hasLeapt = time.correctionMs(shownMs - elapsedMs) > Verdict.LATE_AFTER_MS;
+        return !time.wasKnownAt(elapsedMs - (hasLeapt ? AFTER_A_LEAP_MS : HELD_MS));
+    }
+
     /** A time that is near the machine's was taken from that. A cancellation must be nearer, as it may end an alarm. */
     static boolean gave(long leadMs, boolean cancels) {
         return leadMs >= -(cancels ? HELD_MS : Units.MAX_DELAY_MS) && leadMs <= Units.MAX_LEAD_MS;
