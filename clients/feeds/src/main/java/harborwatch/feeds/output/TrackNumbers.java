@@ -1,6 +1,8 @@
 package harborwatch.feeds.output;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import harborwatch.feeds.live.StateFile;
 import harborwatch.model.ViewReader.Track;
 import java.util.ArrayDeque;
@@ -25,7 +27,30 @@ final class TrackNumbers {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Held(long id, int shard, int number) {}
 
-    record Saved(long timeMs, List<Held> held, List<Free> free) {}
+    /** Enough of a track for a last record, should it go during a restart. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Last(long id, long time, int latE7, int lonE7) {
+        static Last of(Track track) {
+            return new Last(track.id, track.time, track.latE7, track.lonE7);
+        }
+
+        Numbered under(int number) {
+            var track = new Track();
+            track.id = id;
+            track.time = time;
+            track.latE7 = latE7;
+            track.lonE7 = lonE7;
+            track.altM = Float.NaN;
+            return new Numbered(number, track, false);
+        }
+    }
+
+    /** 0.14.0 wrote no {@code last}. */
+    record Saved(
+            long timeMs,
+            List<Held> held,
+            List<Free> free,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Last> last) {}
 
     private final int limit;
     private final StateFile state;
@@ -33,6 +58,8 @@ final class TrackNumbers {
 
     /** From before a restart, and not seen since. */
     private final Map<Long, Held> inherited = new HashMap<>();
+
+    private final Map<Long, Last> lastOfInherited = new HashMap<>();
 
     private SequencedMap<Long, Numbered> earlier = new LinkedHashMap<>();
     private SequencedMap<Long, Numbered> inRound = new LinkedHashMap<>();
@@ -52,6 +79,7 @@ final class TrackNumbers {
                     .filter(saved -> !hasRested(saved.timeMs, nowMs))
                     .ifPresent(saved -> {
                         saved.held.forEach(each -> inherited.put(each.id, each));
+                        saved.last.forEach(each -> lastOfInherited.put(each.id, each));
                         free.addAll(saved.free);
                         used = inherited.size() + free.size();
                     });
@@ -90,10 +118,16 @@ final class TrackNumbers {
             return Optional.of(free.remove().number);
         }
         if (earlier.isEmpty()) {
-            return inherited.keySet().stream().findAny().map(inherited::remove).map(Held::number);
+            return inherited.values().stream().findAny().map(held -> giveUp(held, displaced));
         }
         displaced.add(earlier.pollLastEntry().getValue());
         return Optional.of(displaced.getLast().number);
+    }
+
+    private int giveUp(Held held, List<Numbered> toTakeBack) {
+        inherited.remove(held.id);
+        Optional.ofNullable(lastOfInherited.get(held.id)).ifPresent(last -> toTakeBack.add(last.under(held.number)));
+        return held.number;
     }
 
     private static boolean hasRested(long sinceMs, long nowMs) {
@@ -113,15 +147,17 @@ final class TrackNumbers {
         }
         for (Held each : List.copyOf(inherited.values())) {
             if (!staleShards.contains(each.shard)) {
-                inherited.remove(each.id);
-                free.add(new Free(each.number, nowMs));
+                free.add(new Free(giveUp(each, gone), nowMs));
             }
         }
+        lastOfInherited.keySet().retainAll(inherited.keySet());
         earlier = inRound;
         inRound = new LinkedHashMap<>();
         var held = new ArrayList<>(inherited.values());
         earlier.forEach((id, each) -> held.add(new Held(id, each.track.shard, each.number)));
-        var _ = state.write(new Saved(nowMs, held, List.copyOf(free)));
+        var last = new ArrayList<>(lastOfInherited.values());
+        earlier.values().forEach(each -> last.add(Last.of(each.track)));
+        var _ = state.write(new Saved(nowMs, held, List.copyOf(free), last));
         return gone;
     }
 }

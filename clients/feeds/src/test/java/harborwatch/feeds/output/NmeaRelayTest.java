@@ -12,7 +12,6 @@ import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.ViewReader;
 import harborwatch.model.ViewReader.Track;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -133,7 +133,6 @@ final class NmeaRelayTest {
     }
 
     @Test
-    @KnownBug("restarted-output-leaves-distress-target")
     void aTargetThatWentDuringARestartIsTakenBack() {
         var before = new TrackNumbers(100, state);
         before.beginRound(NOW);
@@ -143,7 +142,21 @@ final class NmeaRelayTest {
         var after = new TrackNumbers(100, state);
         after.beginRound(NOW + 5_000);
 
-        assertThat(after.endRound(List.of(), NOW + 5_000)).hasSize(1);
+        assertThat(after.endRound(List.of(), NOW + 5_000))
+                .singleElement()
+                .returns(track(1, ARGO).latE7, gone -> gone.track().latE7);
+        assertThat(after.endRound(List.of(), NOW + 6_000)).isEmpty();
+    }
+
+    @Test
+    void theNumbersInTheStateOfTheReleaseBeforeAreKept() {
+        assertThat(state.write(Map.of("timeMs", NOW, "held", List.of(List.of(1, 0, 7)), "free", List.of())))
+                .isTrue();
+
+        var after = new TrackNumbers(100, state);
+        after.beginRound(NOW);
+
+        assertThat(after.number(track(1, ARGO), NOW).orElseThrow().number()).isEqualTo(7);
     }
 
     private static ViewReader.Frame frameOf(int second) {
@@ -200,7 +213,9 @@ final class NmeaRelayTest {
         assertThat(round(0, track(1, ARGO), twin))
                 .satisfiesExactly(
                         line -> assertThat(line).startsWith("!AIVDM,1,1,"),
-                        line -> assertThat(line).endsWith(",Q,"));
+                        line -> assertThat(line).endsWith(",Q,"),
+                        line -> assertThat(line).contains("#1/").endsWith(",L,"),
+                        line -> assertThat(line).contains("#3/").endsWith(",L,"));
     }
 
     @Test
@@ -270,7 +285,10 @@ final class NmeaRelayTest {
         round(0, track(1, ""));
         relay = new NmeaRelay(null, state);
 
-        assertThat(round(2, track(2, ""))).singleElement().asString().startsWith("$RATLL,01,");
+        assertThat(round(2, track(2, "")))
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("$RATLL,01,"),
+                        line -> assertThat(line).startsWith("$RATLL,00,").endsWith(",L,"));
         assertThat(round(70, track(2, ""), track(3, "")).getLast()).startsWith("$RATLL,00,");
     }
 
