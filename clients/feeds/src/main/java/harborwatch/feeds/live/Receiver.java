@@ -11,6 +11,8 @@ import harborwatch.feeds.decode.Sender;
 import harborwatch.feeds.decode.Sink;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
+import harborwatch.model.DistressLane;
+import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
 import harborwatch.model.alert.Signal;
@@ -35,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +143,10 @@ final class Receiver implements Sink {
     @Override
     public void onObservations(Observations batch) {
         health.onReports(batch.size(), batch.sensor[0]);
+        if (IntStream.range(0, batch.size())
+                .anyMatch(row -> Identity.isMmsi(batch.identity[row]) && !DistressLane.isDistress(batch, row))) {
+            health.onShips();
+        }
         if (arriving.sender.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
             arriving.backlog.add(decoding.link(), batch);
         } else if (format == Format.OBSERVATIONS) {

@@ -6,13 +6,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** How one of a feed's sources fares, over all its connections. Thread-safe. */
 final class SourceHealth {
     private static final long LEAST_SILENCE_MS = 30_000;
-    private static final int USUAL_GAPS = 3;
-    /** A long gap counts for half as much after this much more time. */
-    private static final double HALF_LIFE_MS = 6 * 3_600_000;
+    /** A ship at anchor reports every three minutes. */
+    private static final long LEAST_WITHOUT_SHIPS_MS = 240_000;
 
     private static final int DAMAGED_IN_A_ROW = 5;
     private static final int MOST_SENSORS = 50;
@@ -21,21 +21,22 @@ final class SourceHealth {
     private final boolean needsConnection;
     private final LongSupplier elapsedMs;
     private final Set<String> sensors = new TreeSet<>();
+    private final Rhythm bytes;
 
     private int connections;
     private long reports;
     private long undecodable;
     private long damagedInARow;
-    private long heardMs;
     private long soundMs;
-    private double usualGapMs;
+    private @Nullable Rhythm ships;
 
     /** @param needsConnection the feed connects to it, and so can tell that it is gone without waiting for a silence */
     SourceHealth(String name, boolean needsConnection, LongSupplier elapsedMs) {
         this.name = name;
         this.needsConnection = needsConnection;
         this.elapsedMs = elapsedMs;
-        heardMs = soundMs = elapsedMs.getAsLong();
+        soundMs = elapsedMs.getAsLong();
+        bytes = new Rhythm(LEAST_SILENCE_MS, soundMs);
     }
 
     synchronized void onConnections(int change) {
@@ -43,13 +44,15 @@ final class SourceHealth {
     }
 
     synchronized void onBytes() {
-        long gapMs = elapsedMs.getAsLong() - heardMs;
-        heardMs += gapMs;
-        if (gapMs > 0) {
-            // An outage is no habit, so one gap teaches no more than was already allowed.
-            usualGapMs = Math.max(
-                    usualGapMs * Math.pow(0.5, gapMs / HALF_LIFE_MS), Math.min((double) gapMs, allowedSilenceMs()));
+        bytes.hear(elapsedMs.getAsLong());
+    }
+
+    /** A receiver whose aerial is broken may go on with its own position. */
+    synchronized void onShips() {
+        if (ships == null) {
+            ships = new Rhythm(LEAST_WITHOUT_SHIPS_MS, elapsedMs.getAsLong());
         }
+        ships.hear(elapsedMs.getAsLong());
     }
 
     synchronized void onReports(int count, String sensor) {
@@ -62,7 +65,7 @@ final class SourceHealth {
 
     synchronized void onSoundMessage() {
         damagedInARow = 0;
-        soundMs = heardMs;
+        soundMs = bytes.heardMs();
     }
 
     synchronized void onUndecodable() {
@@ -73,26 +76,27 @@ final class SourceHealth {
     /** An entry of {@code sources} in {@code POST /v1/feeds}. */
     synchronized Map<String, Object> state() {
         long nowMs = elapsedMs.getAsLong();
+        boolean isSilent = bytes.isSilent(nowMs);
+        Rhythm lacking = ships != null && ships.isSilent(nowMs) ? ships : null;
+        long heardMs = bytes.heardMs();
         var state = new HashMap<String, Object>(Map.of(
                 "source", name,
                 "reports", reports,
                 "undecodable", undecodable,
                 "silent_ms", nowMs - heardMs,
                 "sensors", List.copyOf(sensors)));
-        boolean isSilent = nowMs - heardMs > allowedSilenceMs();
         if (damagedInARow >= DAMAGED_IN_A_ROW && !isSilent) {
             state.putAll(Map.of("fault", "undecodable", "fault_ms", nowMs - soundMs));
         } else if (isSilent || isDisconnected()) {
             state.putAll(Map.of("fault", isDisconnected() ? "disconnected" : "silent", "fault_ms", nowMs - heardMs));
+        } else if (lacking != null) {
+            long silentMs = nowMs - lacking.heardMs();
+            state.putAll(Map.of("fault", "silent", "fault_ms", silentMs, "silent_ms", silentMs));
         }
         return state;
     }
 
     private boolean isDisconnected() {
         return needsConnection && connections == 0;
-    }
-
-    private double allowedSilenceMs() {
-        return Math.max(LEAST_SILENCE_MS, USUAL_GAPS * usualGapMs);
     }
 }

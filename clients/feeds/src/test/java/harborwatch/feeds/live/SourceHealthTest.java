@@ -2,7 +2,6 @@ package harborwatch.feeds.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class SourceHealthTest {
@@ -22,7 +21,6 @@ final class SourceHealthTest {
     }
 
     @Test
-    @KnownBug("source-learns-its-outages")
     void aBusySourceIsCalledSilentAsSoonInItsThirdOutageAsInItsFirst() {
         for (int outage = 1; outage <= 3; outage++) {
             for (int second = 0; second < 300; second++) {
@@ -35,10 +33,10 @@ final class SourceHealthTest {
     }
 
     @Test
-    @KnownBug("source-with-no-ships-is-called-well")
     void oneThatStopsReportingShipsIsFlaggedThoughItGoesOnWithItsOwnPosition() {
         for (int second = 0; second < 300; second++) {
             hearAfter(1_000);
+            port.onShips();
         }
         for (int second = 0; second < 300; second++) {
             nowMs += 1_000;
@@ -46,7 +44,9 @@ final class SourceHealthTest {
             port.onSoundMessage();
         }
 
-        assertThat(port.state()).containsKey("fault");
+        assertThat(port.state()).containsEntry("fault", "silent").containsEntry("silent_ms", 300_000L);
+        port.onShips();
+        assertThat(port.state()).doesNotContainKey("fault");
     }
 
     @Test
