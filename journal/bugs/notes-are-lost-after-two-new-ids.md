@@ -1,8 +1,11 @@
-# A nameless ship that gets a new id in each of two outages no longer leads to the notes on her first
+# A nameless ship that got a new id in each of two outages no longer led to the notes on her first
 
-- State: open
+- State: fixed
 - Kind: data
 - Found by: a review of the code
-- Test: `FormerlyTest.soItDoesAfterASecondOutage`
+- Test: `panel.test.ts`, `FormerlyTest.soItDoesAfterASecondOutage`
 
-This is left of [notes-are-lost-with-formerly](notes-are-lost-with-formerly.md). `formerly` names one track, the last, and the console follows it for one step. The first track and its notes still exist. No fix has been tried. The console could follow the chain.
+This was left of [notes-are-lost-with-formerly](notes-are-lost-with-formerly.md). `formerly` names one track, the last, and the console followed it for one step.
+
+A track's last update now keeps its `formerly`, which was wiped with the tracker's private fields. So history has it, and the console follows the chain, for up to 20 ids, and shows the notes and the trail of all.
+The first test wanted `formerly` to name the first id, but that would have lost the notes on the second.

@@ -9,7 +9,7 @@ import { callDraft, draftCallAt } from '../state/calls';
 import { bearings, lastKnown, onBearings } from '../state/clues';
 import { engine } from '../state/engine';
 import { pastAlerts } from '../state/past-alerts';
-import { cells, formerRecord, mapSetting, record } from '../state/remote';
+import { cells, forerunners, mapSetting, record } from '../state/remote';
 import { measurement } from '../state/ruler';
 import { sectors } from '../state/sectors';
 import * as store from '../state/store';
@@ -113,7 +113,7 @@ function showBase(chart: Chart, follow: Follow): void {
 function showTraffic(traffic: Traffic, follow: Follow): void {
   const trail = computed(() => {
     const { trail: recorded, selected } = store.scene.value ?? {};
-    const stored = [formerRecord, record].flatMap(({ value }) => value.reply?.trail ?? []);
+    const stored = [...forerunners.map((each) => each.record), record].flatMap(({ value }) => value.reply?.trail ?? []);
     const past = recorded ?? stored.map(([, lat, lon]): LonLat => [lon, lat]);
     if (past.length === 0 || store.page.value === 'health') return NO_POINTS;
     return selected ? [...past, [selected.track.lon, selected.track.lat] as LonLat] : past;

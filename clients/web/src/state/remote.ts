@@ -1,14 +1,15 @@
 /** What the page asks the cluster for, beside the picture itself. */
-import { computed, signal } from '@preact/signals';
+import { computed, signal, type ReadonlySignal } from '@preact/signals';
 import { padded } from '../geo/mercator';
 import { bboxParameter } from '../picture/coverage';
-import { poll } from '../server/polling';
+import { poll, type Answer } from '../server/polling';
 import type { Cell, Cluster, MapSetting, Sensors, TrackRecord, TrackUpdate } from '../server/shapes';
 import { page, scene, selectedId, status } from './store';
 
 /** How far off, and for how long, a track that probably continues a lost one is looked for. */
 const SUCCESSOR_WITHIN_M = 5000;
 const SUCCESSOR_WITHIN_MS = 900_000;
+const MOST_FORERUNNERS = 20;
 
 export const searchText = signal('');
 /** How many this page has made. */
@@ -45,12 +46,18 @@ export const nearLost = poll<{ features: { properties: TrackUpdate }[] }>(() => 
   const around = bboxParameter(padded([lon, lat, lon, lat], SUCCESSOR_WITHIN_M));
   return status.value.nowMs - time < SUCCESSOR_WITHIN_MS && `/v1/tracks?${around}&unconfirmed=true&partial=true`;
 }, 4000);
-/** The track that the selected one probably continues. An identity has a colon, and a track's id has none. */
-export const formerId = computed(() => {
-  const { formerly = '' } = record.value.reply ?? {};
-  return formerly.includes(':') ? '' : formerly;
-});
-export const formerRecord = poll<TrackRecord>(() => formerId.value !== '' && `/v1/tracks/${formerId.value}`);
+/** The track that one probably continues. An identity has a colon, and a track's id has none. */
+function forerunnerOf(later: ReadonlySignal<Answer<TrackRecord>>) {
+  const id = computed(() => {
+    const { formerly = '' } = later.value.reply ?? {};
+    return formerly.includes(':') ? '' : formerly;
+  });
+  return { id, record: poll<TrackRecord>(() => id.value !== '' && `/v1/tracks/${id.value}`) };
+}
+/** Those of the selected track, the oldest first. Each outage may have given a nameless craft a new id. */
+export const forerunners: ReturnType<typeof forerunnerOf>[] = [];
+while (forerunners.length < MOST_FORERUNNERS) forerunners.unshift(forerunnerOf(forerunners[0]?.record ?? record));
+export const formerId = computed(() => forerunners.at(-1)?.id.value ?? '');
 export const matches = poll<{ tracks: TrackUpdate[]; more?: boolean }>(() => {
   const text = searchText.value.trim().replace(/^#/, '');
   return text !== '' && `/v1/search?${new URLSearchParams({ q: text, limit: '12' }).toString()}`;

@@ -2,7 +2,7 @@ import { computed } from '@preact/signals';
 import { countOf, dateText } from '../geo/units';
 import { poll } from '../server/polling';
 import { tellAny } from '../state/ask';
-import { formerId } from '../state/remote';
+import { forerunners } from '../state/remote';
 import { editCount } from '../state/sectors';
 import { page, selectedId } from '../state/store';
 import { clearSent, useEdits } from './editing';
@@ -15,12 +15,12 @@ const notesOf = (idOf: () => string) =>
     editCount,
   );
 const own = notesOf(() => selectedId.value);
-const former = notesOf(() => formerId.value);
-/** Those on the track that it probably continues come first. */
+const former = forerunners.map(({ id }) => notesOf(() => id.value));
+/** Those on the tracks that it probably continues come first. */
 const shown = computed(
   () =>
     own.value.reply && [
-      ...(former.value.reply?.notes ?? []).map((each) => ({ ...each, isFormer: true })),
+      ...former.flatMap(({ value }) => value.reply?.notes ?? []).map((each) => ({ ...each, isFormer: true })),
       ...own.value.reply.notes.map((each) => ({ ...each, isFormer: false })),
     ],
 );

@@ -59,6 +59,25 @@ test('a nameless track that has ended leads to the one that probably continues i
   await soon(textOf(page, '.track-notes')).toMatch(/Boarded at noon.*on the track before/);
 });
 
+test('a note is still shown after a second new id', async () => {
+  const names = ['mmsi:240000976', 'mmsi:240000977', 'mmsi:240000978'];
+  await desk.keepReporting(...names.map((identity, n) => ({ lat: 43 + n / 100, lon: 23, identity })));
+  const [first, second, third] = await Promise.all(names.map((identity) => desk.trackOf(identity)));
+  await desk.cluster.save(`/v1/tracks/${first}/notes`, JSON.stringify({ text: 'Boarded at dawn' }));
+  const profile = await desk.profile();
+  for (const [id, formerly] of [
+    [third, second],
+    [second, first],
+  ])
+    await profile.route(`**/v1/tracks/${id}`, async (route) => {
+      await route.fulfill({ json: { ...(await desk.cluster.read<object>(`/v1/tracks/${id}`)), formerly } });
+    });
+
+  const page = await desk.open(`at=43,23,12&track=${third}`, profile);
+
+  await soon(textOf(page, '.track-notes')).toMatch(/Boarded at dawn.*on the track before/);
+});
+
 test('a note stays text, and goes with its track into a merge', async () => {
   await desk.keepReporting(
     { lat: 42, lon: 23, identity: 'mmsi:240000974' },

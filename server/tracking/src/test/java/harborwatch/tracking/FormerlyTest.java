@@ -8,6 +8,7 @@ import harborwatch.model.NavStatus;
 import harborwatch.model.Observations;
 import harborwatch.model.TrackRows;
 import harborwatch.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -102,7 +103,6 @@ class FormerlyTest {
     }
 
     @Test
-    @KnownBug("notes-are-lost-after-two-new-ids")
     void soItDoesAfterASecondOutage() {
         assertAShipAtAnchorLeadsToItsFirstIdAfter(2);
     }
@@ -113,6 +113,11 @@ class FormerlyTest {
                 plot(second, 0, 180 * ship);
             }
         };
+        // As history has it, by each track's last update.
+        var formerly = new HashMap<String, String>();
+        desk.onlooker = step -> IntStream.range(0, step.changes().size())
+                .forEach(row -> formerly.put(
+                        TrackRows.idText(step.changes().id(row)), step.changes().formerly(row)));
         desk.play(0, 60, traffic);
         String before = TrackRows.idText(desk.picture.rows().id(rowNear(0, 0)));
 
@@ -122,7 +127,11 @@ class FormerlyTest {
         }
 
         TrackRows rows = desk.picture.rows();
-        assertThat(before).isIn(TrackRows.idText(rows.id(rowNear(0, 0))), rows.formerly(rowNear(0, 0)));
+        var ids = new ArrayList<String>();
+        for (String id = TrackRows.idText(rows.id(rowNear(0, 0))); id != null; id = formerly.get(id)) {
+            ids.add(id);
+        }
+        assertThat(ids).hasSize(1 + outages).endsWith(before);
     }
 
     @Test
