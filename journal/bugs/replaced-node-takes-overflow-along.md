@@ -14,4 +14,4 @@ from its start, and is *waiting* in `status` until it has all, so replacing ever
 A flag in the heartbeat was the first idea. Nodes of 0.14.0 would never set it, so no node could have left beside them. They do answer the request to catch up.
 
 Skipping the wait for any node that is down, as the route did, would let a restart of the old node lose the same files. So only a node that counts as lost is not waited for.
-While a node of 0.14.0 leads the controller, nothing waits, so remove no node in the middle of an upgrade.
+While a node of 0.14.0 leads the controller, nothing waits, so a lone node [keeps the controller](replacing-a-node-mid-upgrade-loses-overflow.md) until then.

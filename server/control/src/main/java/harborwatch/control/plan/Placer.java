@@ -84,7 +84,11 @@ public final class Placer {
     public static Topology next(Topology topology, Health health, Policy policy, IntPredicate isSpare) {
         var placer = new Placer(topology, health, policy);
         topology.groups().keySet().forEach(placer::settle);
-        topology.groups().keySet().forEach(placer::repair);
+        topology.groups().keySet().forEach(group -> {
+            if (!placer.mustStay(group, isSpare)) {
+                placer.repair(group);
+            }
+        });
         // Nodes are often added together, and placing for the first of them alone would be work to undo.
         if (health.upForMs().keySet().stream().allMatch(health::isWarm)) {
             placer.addGroups();
@@ -153,6 +157,13 @@ public final class Placer {
                 welcomes(node, group) ? node : best(List.of(), group, false).orElseThrow());
         firsts.forEach((group, node) -> set(group, Placement.on(List.of(node))));
         firsts.forEach((group, node) -> set(group, Placement.on(filled(List.of(node), group, wanted(group)))));
+    }
+
+    /** A lone node keeps the controller until others have its files, since a controller of 0.14.0 would not wait for that. */
+    private boolean mustStay(int group, IntPredicate isSpare) {
+        return group == Topology.CONTROLLER
+                && topology.placement(group).replicas().stream()
+                        .allMatch(node -> topology.is(node, Standing.LEAVING) && !isSpare.test(node));
     }
 
     /** Moves off nodes that are draining or lost, and keeps the number of copies in step with the cluster's size. */

@@ -63,21 +63,34 @@ final class PlacementTest {
     }
 
     @Test
-    void aReplacedNodeStaysUntilOthersHaveItsFilesOrItIsLost() {
+    void aLoneNodeThatIsReplacedKeepsTheControllerUntilOthersHaveItsFiles() {
         var cluster = new FakeCluster(1, 1);
         cluster.hasFilesElsewhere = false;
         ask(cluster, new Request.Join(cluster.member(2), 1));
         cluster.settle();
+        assertThat(cluster.topology.groupsOn(1)).containsExactly(Topology.CONTROLLER);
+
+        cluster.hasFilesElsewhere = true;
+        cluster.settle();
+        assertThat(cluster.topology.members()).containsOnlyKeys(2);
+    }
+
+    @Test
+    void aReplacedNodeStaysUntilOthersHaveItsFilesOrItIsLost() {
+        var cluster = new FakeCluster(3, 3);
+        cluster.hasFilesElsewhere = false;
+        ask(cluster, new Request.Join(cluster.member(4), 1));
+        cluster.settle();
         assertThat(cluster.topology.groupsOn(1)).isEmpty();
-        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2);
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2, 3, 4);
 
         cluster.down.add(1);
         cluster.settle();
-        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2);
+        assertThat(cluster.topology.members()).containsOnlyKeys(1, 2, 3, 4);
 
         cluster.downForMs = FakeCluster.REBUILD_AFTER_MS;
         cluster.settle();
-        assertThat(cluster.topology.members()).containsOnlyKeys(2);
+        assertThat(cluster.topology.members()).containsOnlyKeys(2, 3, 4);
     }
 
     @Test
