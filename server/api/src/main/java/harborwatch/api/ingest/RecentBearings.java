@@ -70,6 +70,9 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
         }
     }
 
+    /** What one node answers another. */
+    record Known(List<Bearing> bearings, long droppedUntil) {}
+
     private static final Comparator<Bearing> NEWEST_FIRST = Comparator.comparingLong(Bearing::time)
             .thenComparingLong(Bearing::seq)
             .reversed();
@@ -104,8 +107,8 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
         peers.listen(CHANNEL, (_, message) -> keep(ObservationCodec.read(new ByteReader(message))));
         peers.respond(
                 ASK,
-                (_, _) ->
-                        CompletableFuture.supplyAsync(() -> ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(recent()))));
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(new Known(recent(), droppedUntil.get())))));
         routes.get(
                 "/v1/bearings",
                 Access.READ,
@@ -135,8 +138,12 @@ public final class RecentBearings implements Endpoints, IngestEndpoints.Bearings
 
     private CompletableFuture<Void> ask(int node) {
         return peers.request(node, ASK, ByteBuffer.allocate(0), PATIENCE_MS)
-                .thenAcceptAsync(reply -> keep(Stream.of(
-                        Json.MAPPER.readValue(UTF_8.decode(reply.duplicate()).toString(), Bearing[].class))))
+                .thenAcceptAsync(reply -> {
+                    Known known = Json.MAPPER.readValue(
+                            UTF_8.decode(reply.duplicate()).toString(), Known.class);
+                    droppedUntil.accumulateAndGet(known.droppedUntil, Math::max);
+                    keep(known.bearings.stream());
+                })
                 .exceptionally(_ -> null);
     }
 

@@ -10,7 +10,6 @@ import harborwatch.model.UntrackedReport;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
 import harborwatch.services.sensors.LastKnown;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
@@ -81,7 +80,6 @@ final class StatedLimitsTest {
     }
 
     @Test
-    @KnownBug("restarted-node-cuts-bearings-in-silence")
     void aNodeThatHasOnlyHeardOfBearingsSaysThatThereWereMore() throws IOException {
         var nodes = new FakeDisks(new FakeNode(), 3, 0);
         List<RecentBearings> bearings = Stream.of(1, 2)
