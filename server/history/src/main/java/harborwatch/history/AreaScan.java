@@ -196,17 +196,29 @@ final class AreaScan {
         return placed;
     }
 
+    /** The tracks of an identity that very many share are found as any others are, by the box. */
     private boolean isByIdentity(long minute) {
-        return !question.identities().isEmpty() && minutes.indexesIdentities(minute);
+        return !question.identities().isEmpty()
+                && minutes.indexesIdentities(minute)
+                && identifiedIn(Keys.eraOfMinute(minute)).size() < MAX_TRACKS_PER_IDENTITY_AND_ERA;
+    }
+
+    private LongSet identifiedIn(int era) {
+        return identifiedByEra.computeIfAbsent(
+                era,
+                _ -> minutes.tracksWith(
+                        question.identities().stream()
+                                .mapToLong(Identity::keyOf)
+                                .toArray(),
+                        era,
+                        MAX_TRACKS_PER_IDENTITY_AND_ERA));
     }
 
     private LongCollection blocksFor(long minute) {
         if (!isByIdentity(minute)) {
             return minutes.blocksIn(minute, surroundings, false);
         }
-        long[] keys = question.identities().stream().mapToLong(Identity::keyOf).toArray();
-        var ids = new LongOpenHashSet(identifiedByEra.computeIfAbsent(
-                Keys.eraOfMinute(minute), era -> minutes.tracksWith(keys, era, MAX_TRACKS_PER_IDENTITY_AND_ERA)));
+        var ids = new LongOpenHashSet(identifiedIn(Keys.eraOfMinute(minute)));
         // A track that took another identity as the era began.
         ids.addAll(identifiedByEra.getOrDefault(Keys.eraOfMinute(minute) - 1, LongSet.of()));
         return minutes.blocksOf(ids, minute);

@@ -14,7 +14,6 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
-import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -582,7 +581,6 @@ final class PlaybackTest {
     }
 
     @Test
-    @KnownBug("playback-by-identity-stops-unannounced")
     void aPlaybackByIdentityHasAllItsTracksOrSaysThatItDoesNot() {
         String identity = "mmsi:123456789";
         for (int first = 1; first <= 2_000; first += 20) {
