@@ -20,4 +20,4 @@ and a bundle had them all. A backup and a restore kept those with its identity, 
 
 The first version copied only what was over 35 s old, since a late report may come until then, and lost 36 s of the record in that trial. It now copies up to the present, and the last 35 s once more.
 
-**What it does not do.** The ships around the casualty, and its trail, expire as before, and `harbor-watch track` makes a trail again from the observations. A supervisor's hold still needs an archive.
+**What it does not do.** All but [the ten nearest ships](bugs/casualtys-neighbours-expire.md), and the casualty's trail, expire as before, and `harbor-watch track` makes a trail again from the observations. A supervisor's hold still needs an archive.

@@ -15,6 +15,7 @@ import harborwatch.model.Bbox;
 import harborwatch.model.Identity;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
+import harborwatch.model.alert.Signal;
 import harborwatch.services.Json;
 import harborwatch.services.overflow.Bundle;
 import harborwatch.services.overflow.Overflow;
@@ -26,6 +27,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * With no archive, copies each casualty's own observations to the {@link Overflow} before they expire, from an hour before its call
- * until an hour after its distress is over. Its surroundings would not fit: at full load they take gigabytes for one call.
+ * until an hour after its distress is over. So it does those of the {@link ShipsNear} it. All its surroundings would not fit: at full load they take gigabytes for one call.
  */
 public final class CasualtyRecords implements CopiedObservations {
     private static final String TABLE = "casualties";
@@ -54,12 +57,25 @@ public final class CasualtyRecords implements CopiedObservations {
     /** So have the casualties that an officer has acknowledged, so that calls which nobody vouches for cost them nothing. */
     private static final String ACKNOWLEDGED = "acknowledged";
 
+    /** The room of the ships near casualties, and the end of the key of their progress. */
+    private static final String NEAR = "near";
+
+    /** To find those ships reads all of a shard's observations for some minutes. */
+    private static final int SURROUNDINGS_AT_ONCE = 10;
+
     /** Reads of history. Both block. */
     record Source(
             Function<ObservationQuery, ObservationPage> observations, Function<History.Search, List<Chunk>> tracks) {}
 
-    /** By alert, how far its observations have been copied, of which track, and whether it had been acknowledged. */
-    record Progress(long track, long until, @Nullable Boolean acknowledged) {}
+    /** By alert, how far its observations have been copied, of which track, and whether it had been acknowledged or taken for part of a flood. */
+    record Progress(
+            long track,
+            long until,
+            @Nullable Boolean acknowledged,
+            @Nullable Boolean flood) {}
+
+    /** The same for the ships near it. */
+    record NearProgress(List<Long> tracks, long until) {}
 
     private final Registry registry;
     private final Overflow overflow;
@@ -101,18 +117,43 @@ public final class CasualtyRecords implements CopiedObservations {
                     String payer = some.size() > ALERTS_AT_ONCE ? FLOODS : group.getValue() ? ACKNOWLEDGED : Bundle.ALL;
                     byPayer.computeIfAbsent(payer, _ -> new ArrayList<>()).addAll(some);
                 });
+        setNewcomersApart(byPayer);
         var payers = new ArrayList<String>();
         byPayer.forEach((payer, some) -> {
             if (copyIfDue(some, payer, source, nowMs, reachMs)) {
                 payers.add(payer);
             }
         });
-        // Only the rest needs the controller.
-        payers.forEach(this::makeRoom);
+        Set<Alert> flood = Set.copyOf(byPayer.getOrDefault(FLOODS, List.of()));
+        try {
+            copyShipsNear(distress.stream().filter(alert -> !flood.contains(alert)), source, nowMs, reachMs);
+        } finally {
+            // Only the rest needs the controller.
+            payers.forEach(this::makeRoom);
+            makeRoom(NEAR);
+            saveProgress(distress, areAll);
+        }
+    }
+
+    /** A flood may be spread over many sensors' names. The casualties from before it keep their room, and so do officers'. */
+    private void setNewcomersApart(Map<String, List<Alert>> byPayer) {
+        List<Alert> ordinary = byPayer.getOrDefault(Bundle.ALL, List.of());
+        if (ordinary.size() > ALERTS_AT_ONCE) {
+            Map<Boolean, List<Alert>> stay = ordinary.stream()
+                    .collect(Collectors.partitioningBy(alert -> Signal.isOfficer(alert.sensor())
+                            || progressOf(alert).anyMatch(before -> before.flood == null)));
+            byPayer.putAll(Map.of(Bundle.ALL, stay.getOrDefault(true, List.of())));
+            byPayer.computeIfAbsent(FLOODS, _ -> new ArrayList<>()).addAll(stay.getOrDefault(false, List.of()));
+        }
+    }
+
+    private void saveProgress(List<Alert> distress, boolean areAll) {
         Set<String> gone = areAll
                 ? Sets.difference(
                                 Sets.union(registry.table(TABLE).keySet(), unsaved.keySet()),
-                                distress.stream().map(CasualtyRecords::keyOf).collect(Collectors.toSet()))
+                                distress.stream()
+                                        .flatMap(alert -> Stream.of(keyOf(alert), keyOf(alert) + NEAR))
+                                        .collect(Collectors.toSet()))
                         .immutableCopy()
                 : Set.of();
         unsaved.keySet().removeAll(gone);
@@ -130,7 +171,7 @@ public final class CasualtyRecords implements CopiedObservations {
                 .limit(ALERTS_AT_ONCE)
                 .toList();
         // All go along with one that is due, so that they share its file.
-        if (next.isEmpty() || copiedUntil(next.getFirst()) > finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4)) {
+        if (next.isEmpty() || !isDue(copiedUntil(next.getFirst()), finalMs, reachMs)) {
             return false;
         }
         var found = new TrackedObservations();
@@ -143,11 +184,67 @@ public final class CasualtyRecords implements CopiedObservations {
             progress.put(
                     keyOf(alert),
                     Json.MAPPER.writeValueAsString(new Progress(
-                            alert.track(), Math.min(finalMs, span.to()), alert.acknowledged() == null ? null : true)));
+                            alert.track(),
+                            Math.min(finalMs, span.to()),
+                            alert.acknowledged() == null ? null : true,
+                            payer.equals(FLOODS) ? true : null)));
         }
         save(found, payer);
         unsaved.putAll(progress);
         return true;
+    }
+
+    private static boolean isDue(long copiedUntil, long finalMs, long reachMs) {
+        return copiedUntil <= finalMs - Math.min(LONGEST_WAIT_MS, reachMs / 4);
+    }
+
+    private void copyShipsNear(Stream<Alert> distress, Source source, long nowMs, long reachMs) {
+        long finalMs = nowMs - Gaps.LATEST_MS;
+        List<Alert> next = distress.filter(alert -> alert.place() != null
+                        && alert.raisedMs() <= finalMs
+                        && nearCopiedUntil(alert) < Math.min(finalMs, endOf(alert)))
+                .sorted(Comparator.comparingLong(this::nearCopiedUntil))
+                .limit(SURROUNDINGS_AT_ONCE)
+                .toList();
+        if (next.isEmpty() || !isDue(nearCopiedUntil(next.getFirst()), finalMs, reachMs)) {
+            return;
+        }
+        var found = new TrackedObservations();
+        var progress = new HashMap<String, String>();
+        for (Alert alert : next) {
+            var span = new Period(nearCopiedUntil(alert) + 1, Math.min(nowMs, endOf(alert)));
+            List<Long> tracks = nearProgressOf(alert)
+                    .map(NearProgress::tracks)
+                    .orElseGet(() -> ShipsNear.of(
+                            Objects.requireNonNull(alert.place()),
+                            DistressHolds.startOf(alert) + HOUR_MS,
+                            Casualties.tracksOf(alert, span, source.tracks),
+                            source.observations));
+            if (!tracks.isEmpty()) {
+                ObservationPage.forEach(
+                        query(span, new LongOpenHashSet(tracks), Identity.NONE),
+                        source.observations,
+                        page -> found.addAll(page, 0, page.size()));
+            }
+            progress.put(
+                    keyOf(alert) + NEAR,
+                    Json.MAPPER.writeValueAsString(new NearProgress(tracks, Math.min(finalMs, span.to()))));
+        }
+        save(found, NEAR);
+        unsaved.putAll(progress);
+    }
+
+    private long nearCopiedUntil(Alert alert) {
+        return nearProgressOf(alert).map(NearProgress::until).orElse(DistressHolds.startOf(alert) - 1);
+    }
+
+    private Optional<NearProgress> nearProgressOf(Alert alert) {
+        return rowOf(keyOf(alert) + NEAR).map(row -> Json.MAPPER.readValue(row, NearProgress.class));
+    }
+
+    private Optional<String> rowOf(String key) {
+        return Optional.ofNullable(
+                unsaved.getOrDefault(key, registry.table(TABLE).get(key)));
     }
 
     /** A track has the radar's plots too, and an identity the late positions and the calls, which are on no track. */
@@ -212,9 +309,7 @@ public final class CasualtyRecords implements CopiedObservations {
     }
 
     private Stream<Progress> progressOf(Alert alert) {
-        return Stream.ofNullable(
-                        unsaved.getOrDefault(keyOf(alert), registry.table(TABLE).get(keyOf(alert))))
-                .map(row -> Json.MAPPER.readValue(row, Progress.class));
+        return rowOf(keyOf(alert)).stream().map(row -> Json.MAPPER.readValue(row, Progress.class));
     }
 
     private static long endOf(Alert alert) {

@@ -14,6 +14,7 @@ import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Alert;
 import harborwatch.model.alert.AlertDraft;
 import harborwatch.model.alert.Cause;
+import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Priority;
 import harborwatch.services.fakes.FakeDisks;
 import harborwatch.services.fakes.FakeNode;
@@ -39,6 +40,7 @@ class CasualtyRecordsTest {
     private final FakeNode registry = new FakeNode();
     private FakeDisks disks = new FakeDisks(registry, 3, 1 << 20);
     private final TrackedObservations saved = new TrackedObservations();
+    private final List<Alert> earlierCalls = new ArrayList<>();
     private long now = START;
 
     @Test
@@ -93,17 +95,25 @@ class CasualtyRecordsTest {
     }
 
     @Test
-    @KnownBug("casualtys-neighbours-expire")
     void soDoThoseOfTheShipThatRanItDown() {
-        Alert call = callOn(7, "dsc");
+        var call = new AlertDraft(7, Cause.DISTRESS, Priority.EMERGENCY, now, new Alert.Origin(0, 1, now));
+        call.track = 7;
+        call.place = new Place(Degrees.toE7(39), Degrees.toE7(23), 10);
         var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
         for (int minute = 0; minute < 120; minute++, now += MINUTE) {
             report("radar", minute, 7, false);
             report("radar", 1_000 + minute, 9, false);
-            on(1).copy(List.of(call), true, source, now, REACH);
+            for (int other = 1; other <= 10; other++) {
+                report("radar", 2_000 * other + minute, 10 + other, false);
+                saved.rows().latE7[saved.size() - 1] += 1_000 * other;
+            }
+            on(1).copy(List.of(call.toAlert()), true, source, now, REACH);
         }
 
-        assertThat(expired(LongSet.of(9), Identity.NONE)).hasSameSizeAs(expired(LongSet.of(7), Identity.NONE));
+        assertThat(expired(LongSet.of(9), Identity.NONE)).hasSize(50);
+        assertThat(expired(LongSet.of(20), Identity.NONE))
+                .as("the eleventh nearest")
+                .isEmpty();
     }
 
     @Test
@@ -122,14 +132,21 @@ class CasualtyRecordsTest {
     }
 
     @Test
-    @KnownBug("flood-costs-unacknowledged-casualty")
     void norToOneThatNobodyHasAcknowledgedYet() {
+        outlastsAFlood(callOn(7, "dsc"), 400, track -> "broken-" + track % 500);
+    }
+
+    @Test
+    @KnownBug("flood-costs-unacknowledged-casualty")
+    void norToOneWhoseCallComesAmidIt() {
+        LongStream.range(-200, 0).forEach(track -> earlierCalls.add(callOn(track, "broken" + track)));
         outlastsAFlood(callOn(7, "dsc"), 400, track -> "broken-" + track % 500);
     }
 
     private void outlastsAFlood(Alert real, int callsARound, LongFunction<String> sensorOf) {
         disks = new FakeDisks(registry, 3, 1 << 15);
         var calls = new ArrayList<Alert>(List.of(real));
+        calls.addAll(earlierCalls);
         var source = new CasualtyRecords.Source(this::inReplicas, _ -> List.of());
         var random = new Random(1);
         for (int minute = 0; minute < 120; minute += 5, now += 5 * MINUTE) {
