@@ -6,7 +6,6 @@ import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,9 +74,13 @@ class FullDiskTest extends LogFixture {
     @Test
     void aLeaderWhoseStoreCannotBeWrittenHandsOverAndLaterCatchesUp() throws Exception {
         int stuck = leader();
+        // A flush that failed before the next write would make that write wait, and its machine answer nothing.
+        long last = replica(stuck).status().commitIndex();
+        await("a checkpoint of everything", () -> checkpointIndex(stuck) >= last);
         Path store = nodes.data(stuck).resolve("group_" + GROUP).resolve("store");
         Path away = Files.move(store, nodes.data(stuck).resolve("away"));
-        Files.createSymbolicLink(store, Path.of("nowhere"));
+        Path back = nodes.data(stuck).resolve("back");
+        Files.createSymbolicLink(store, back);
         write(1, 100);
         await("a failed flush", () -> replica(stuck).status().gate().startsWith("its checkpoint failed"));
 
@@ -86,8 +89,8 @@ class FullDiskTest extends LogFixture {
                 .isTrue();
         await("a handover", () -> !replica(stuck).status().leads());
 
-        Files.delete(store);
-        Files.move(away, store, StandardCopyOption.REPLACE_EXISTING);
+        // In one step, since the store keeps trying its folder.
+        Files.move(away, back);
         awaitComplete(1, 2, 3);
     }
 
