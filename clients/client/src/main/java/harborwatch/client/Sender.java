@@ -205,26 +205,27 @@ public final class Sender implements AutoCloseable {
             lane.takeOverdue(clock.millis())
                     .forEach(part ->
                             shedding.add(part, "the cluster is taking observations more slowly than they come"));
-            long overloadedAt = lane.isBehind(clock.millis()) ? clock.millis() : overloadAt;
-            boolean isHurried = Deadline.isShort(overloadedAt, clock.millis());
+            boolean isBehind = lane.isBehind(clock.millis());
+            boolean isHurried = isBehind || Deadline.isShort(overloadAt, clock.millis());
             for (List<Part> parts = lane.takeRequest(clock.millis(), isHurried);
                     !parts.isEmpty();
                     parts = lane.takeRequest(clock.millis(), isHurried)) {
-                ship(shipmentOf(parts, overloadedAt, lane), lane, worker, false);
+                ship(shipmentOf(parts, isBehind, lane), lane, worker, false);
             }
             List<Part> backlog = lane.takeBacklogRequest(clock.millis());
             if (!backlog.isEmpty()) {
-                ship(shipmentOf(backlog, overloadedAt, lane), lane, worker, true);
+                ship(shipmentOf(backlog, isBehind, lane), lane, worker, true);
             }
             for (Part part : lane.takeExpired(clock.millis())) {
-                var _ = shipmentOf(List.of(part), overloadedAt, lane)
-                        .onUnknownOutcome(lastFailure, false, clock.millis());
+                var _ = shipmentOf(List.of(part), isBehind, lane).onUnknownOutcome(lastFailure, false, clock.millis());
             }
         });
     }
 
-    private Shipment shipmentOf(List<Part> parts, long overloadedAt, Lane lane) {
-        Deadline deadline = Deadline.of(parts, overloadedAt, clock.millis(), routes.timeAt(monotonicMs()));
+    /** It looks for refusals only once it has its parts, since they may have been sent in answer to one. */
+    private Shipment shipmentOf(List<Part> parts, boolean isBehind, Lane lane) {
+        long now = clock.millis();
+        Deadline deadline = Deadline.of(parts, isBehind ? now : overloadAt, now, routes.timeAt(monotonicMs()));
         return new Shipment(parts, deadline, rows -> noteOverload(lane, rows));
     }
 
