@@ -25,6 +25,11 @@ export default defineConfig(({ mode }) => ({
           reportCompressedSize: false,
         },
   worker: { format: 'es' },
-  // Each file of browser tests runs a cluster and a browser.
-  test: { root: '.', maxWorkers: '15%' },
+  test: {
+    root: '.',
+    // Each file of browser tests runs a cluster and a browser.
+    maxWorkers: '15%',
+    // A node would take 2.5 GiB at once. Its heap may still grow as far as usual.
+    env: { HARBOR_WATCH_JAVA_OPTS: '-Xms384m -Xmn192m' },
+  },
 }));
