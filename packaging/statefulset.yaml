@@ -28,7 +28,8 @@ spec:
       containers:
         - name: node
           image: registry.example/harbor-watch:VERSION
-          args: [node, /etc/harbor-watch/$(POD).yaml, --state, /var/lib/harbor-watch]
+          # kubectl port-forward connects to the pod's loopback address.
+          args: [node, /etc/harbor-watch/$(POD).yaml, --state, /var/lib/harbor-watch, --listen, 0.0.0.0]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           ports:
@@ -45,8 +46,9 @@ spec:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             periodSeconds: 2
             failureThreshold: 60
+          # Of this node alone. A Service with no ready pod would shut out distress too.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: '/readyz?node=true', port: https, scheme: HTTPS}
             periodSeconds: 2
           volumeMounts:
             - {name: files, mountPath: /etc/harbor-watch, readOnly: true}

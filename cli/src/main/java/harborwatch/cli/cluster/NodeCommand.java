@@ -37,10 +37,19 @@ final class NodeCommand implements Callable<Integer> {
             description = "Where the node writes its data and all else, if the file's own folder is read-only.")
     private @Nullable Path state;
 
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST",
+            description = "The address that the client port binds in place of the file's, such as 0.0.0.0 for all.")
+    private @Nullable String listen;
+
     @Override
     public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
         NodeConfig config = state == null ? NodeFile.read(file) : NodeFile.read(file, state);
+        if (listen != null) {
+            config = config.withClientPortOn(listen);
+        }
         Path pidFolder = config.pidFile().resolveSibling("");
         if (!Files.isWritable(Files.exists(config.pidFile()) ? config.pidFile() : pidFolder)) {
             throw new UserError(

@@ -7,7 +7,6 @@ import harborwatch.client.HarborClient;
 import harborwatch.node.config.ClusterFolder;
 import harborwatch.node.tls.Credentials;
 import harborwatch.node.tls.Pem;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,8 +18,8 @@ import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
@@ -97,9 +96,9 @@ final class ContainerTest {
             assertThat(pods.getFirst().info().arguments().orElseThrow()).contains("-Xmx2457m");
             assertThat(root.resolve("node-1/node-1.pid")).exists();
 
-            eventually(() -> holderOfCertificateAt("127.0.0.11", folder) == 2);
+            eventually(() -> holderOfCertificateAt("127.0.0.21", folder) == 2);
             install(folder.config(3).credentials(), files);
-            eventually(() -> holderOfCertificateAt("127.0.0.11", folder) == 3);
+            eventually(() -> holderOfCertificateAt("127.0.0.21", folder) == 3);
 
             pods.get(1).destroyForcibly().waitFor();
             eventually(() -> call(client, "mmsi:240000002"));
@@ -131,13 +130,36 @@ final class ContainerTest {
         return new String(inNamespace(script).start().getInputStream().readAllBytes(), UTF_8);
     }
 
-    /** nginx plays the nodes too, with no TLS. The second answers as one that is cut off. */
     @Test
-    @KnownBug("nginx-keeps-using-cut-off-node")
     void nginxPassesOverANodeThatIsCutOff() throws Exception {
+        startNginxBefore(node -> node == 2 ? "return 503;" : "return 200;");
+
+        for (String path : List.of("/v1/calls", "/v1/alerts/7")) {
+            assertThat(statusesOf("POST", path)).containsOnly(200);
+        }
+        assertThat(statusesOf("GET", "/v1/tokens")).containsOnly(200);
+    }
+
+    @Test
+    void nginxRepeatsNoPostOfObservations() throws Exception {
+        startNginxBefore(node -> node == 2 ? "return 503;" : "return 429;");
+
+        assertThat(statusesOf("POST", "/v1/observations")).containsOnly(429, 503);
+    }
+
+    @Test
+    void nginxStillPassesCallsWhenEveryNodeRefusesSomeRead() throws Exception {
+        startNginxBefore(_ -> "location /v1/tracks { return 503; } location / { return 200; }");
+
+        assertThat(statusesOf("GET", "/v1/tracks")).containsOnly(503);
+        assertThat(statusesOf("POST", "/v1/calls")).containsOnly(200);
+    }
+
+    /** nginx plays the nodes too, with no TLS. */
+    private void startNginxBefore(IntFunction<String> replyOfNode) throws Exception {
         String nodes = IntStream.rangeClosed(1, 3)
-                .mapToObj(node -> "server { listen 127.0.0.1%d:%d; return %d; }"
-                        .formatted(node, basePort + 1, node == 2 ? 503 : 200))
+                .mapToObj(node ->
+                        "server { listen 127.0.0.1%d:%d; %s }".formatted(node, basePort + 1, replyOfNode.apply(node)))
                 .collect(Collectors.joining());
         startNginx(nodes + "\n"
                 + Files.readString(PACKAGING.resolve("nginx.conf"))
@@ -149,27 +171,21 @@ final class ContainerTest {
         while (!Files.exists(root.resolve("nginx.pid")) && processes.getLast().isAlive()) {
             Thread.sleep(10);
         }
-        var call = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (basePort + 9) + "/v1/calls"))
-                .POST(HttpRequest.BodyPublishers.ofString("{}"))
-                .build();
-
-        try (var client = HttpClient.newHttpClient()) {
-            for (int calls = 0; calls < 6; calls++) {
-                assertThat(client.send(call, HttpResponse.BodyHandlers.discarding())
-                                .statusCode())
-                        .isEqualTo(200);
-            }
-        }
     }
 
-    /** That is where {@code kubectl port-forward} connects. */
-    @Test
-    @KnownBug("port-forward-is-refused")
-    void aPodListensOnItsLoopbackAddressToo() throws IOException {
-        ClusterFolder folder = ClusterFolder.create(
-                root.resolve("coast"), List.of(new ClusterFolder.Host("node-1" + PEERS, "main")), basePort, Map.of());
-
-        assertThat(folder.config(1).listen().http().host()).isIn("0.0.0.0", "::");
+    /** Of two requests for each node. */
+    private List<Integer> statusesOf(String method, String path) throws Exception {
+        var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (basePort + 9) + path))
+                .method(method, HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        var statuses = new ArrayList<Integer>();
+        try (var client = HttpClient.newHttpClient()) {
+            while (statuses.size() < 6) {
+                statuses.add(client.send(request, HttpResponse.BodyHandlers.discarding())
+                        .statusCode());
+            }
+        }
+        return statuses;
     }
 
     /** With the image's user, and the StatefulSet's arguments and limits. It can write only on its volume and in /dev/shm. */
@@ -184,7 +200,9 @@ final class ContainerTest {
                 .required("args")
                 .valueStream()
                 .map(one -> one.asString().replace("$(POD)", "node-" + node).replaceFirst("^/", root + "/"))
-                .collect(Collectors.joining(" "));
+                .collect(Collectors.joining(" "))
+                // The pods share one network, so all of a pod's addresses are stood for by one that is not its name's.
+                .replace("0.0.0.0", "127.0.0.2" + node);
         String user = Files.readString(PACKAGING.resolve("Containerfile")).replaceFirst("(?s).*\nUSER (\\d+).*", "$1");
         long bytes = Long.parseLong(container
                         .requiredAt("/resources/limits/memory")
@@ -204,7 +222,7 @@ final class ContainerTest {
 
     private void startNginx() throws IOException {
         String site = Files.readString(PACKAGING.resolve("nginx.conf"))
-                .replaceAll("server \\w+:840(\\d)", "server 127.0.0.1$1:" + (basePort + 1))
+                .replaceAll("server \\w+:840(\\d)", "server 127.0.0.2$1:" + (basePort + 1))
                 // As a proxy does that names the client's host only in X-Forwarded-Host.
                 .replace("proxy_set_header Host $http_host;", "")
                 .replace("listen 443", "listen 127.0.0.1:" + (basePort + 9))

@@ -228,6 +228,14 @@ class AccessTest {
     }
 
     @Test
+    void aNodeIsReadyByItselfWhateverAilsTheCluster() {
+        assertThat(status("/readyz?node=true", "none")).isEqualTo(200);
+        server.whyUnfit = Optional.of("this node hears too few of the others");
+
+        assertThat(status("/readyz?node=true", "none")).isEqualTo(503);
+    }
+
+    @Test
     void refusesAnyAddressButLoopbackWithoutTls() {
         assertThatThrownBy(() -> new TestServer("0.0.0.0", TestServer.ROOMY)).hasMessageContaining("needs TLS");
     }

@@ -42,6 +42,7 @@ import tools.jackson.databind.JsonNode;
 public final class TestServer implements AutoCloseable {
     static final long LINES_TIME = 1_799_100_903_120L;
     public volatile Optional<String> whyNotReady = Optional.of("no shard has a worker");
+    volatile Optional<String> whyUnfit = Optional.empty();
 
     public static final String ADMIN = Tokens.mint();
     static final String OTHER_NODE = "http://127.0.0.1:9";
@@ -98,7 +99,7 @@ public final class TestServer implements AutoCloseable {
                         metrics),
                 routes -> List.of(more).forEach(group -> group.addTo(routes)),
                 new TokenEndpoints(tokens, InstantSource.system(), () -> node.knowsTime),
-                new MonitoringEndpoints(metrics, () -> whyNotReady, () -> 2_500),
+                new MonitoringEndpoints(metrics, () -> whyNotReady, () -> whyUnfit, () -> 2_500),
                 routes -> routes.subscription(
                         "/v1/stream",
                         Access.READ,

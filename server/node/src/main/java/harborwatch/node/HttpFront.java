@@ -204,6 +204,11 @@ final class HttpFront implements AutoCloseable {
                 track -> data.history().trail(track, OptionalLong.empty(), OptionalLong.empty()),
                 clock);
         var sectors = new SectorEndpoints(cluster.controller(), tokens, clock);
+        Supplier<Optional<String>> whyUnfit = () -> ClusterStatus.whyNotJoined(cluster)
+                .or(tls::whyNotReady)
+                .or(warmUp::whyNotReady)
+                .or(contact::whyNotReady)
+                .or(cluster::whyAWorkerIsOutOfReach);
         endpoints = List.of(
                 new IngestEndpoints(
                         data.router()::submit,
@@ -288,13 +293,7 @@ final class HttpFront implements AutoCloseable {
                 auditLog,
                 pauses,
                 new MonitoringEndpoints(
-                        metrics,
-                        () -> ClusterStatus.whyNotReady(cluster)
-                                .or(tls::whyNotReady)
-                                .or(warmUp::whyNotReady)
-                                .or(contact::whyNotReady)
-                                .or(cluster::whyAWorkerIsOutOfReach),
-                        data::readersLagMs));
+                        metrics, () -> ClusterStatus.whyNotReady(cluster).or(whyUnfit), whyUnfit, data::readersLagMs));
         ClusterMetrics.register(metrics, cluster);
         AlertMetrics.register(metrics, data.alerts(), clock);
     }

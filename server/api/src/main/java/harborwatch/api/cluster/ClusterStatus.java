@@ -134,11 +134,17 @@ public record ClusterStatus(
 
     /** Empty while this node can save observations anywhere on Earth. */
     public static Optional<String> whyNotReady(Cluster cluster) {
-        ClusterStatus status = of(cluster);
-        if (!cluster.topology().members().containsKey(cluster.self())) {
-            return Optional.of("this node has not joined the cluster");
-        }
-        return status.shards().stream()
+        return whyNotJoined(cluster).or(() -> whyAShardCannotSave(cluster));
+    }
+
+    public static Optional<String> whyNotJoined(Cluster cluster) {
+        return cluster.topology().members().containsKey(cluster.self())
+                ? Optional.empty()
+                : Optional.of("this node has not joined the cluster");
+    }
+
+    private static Optional<String> whyAShardCannotSave(Cluster cluster) {
+        return of(cluster).shards().stream()
                 .filter(shard -> shard.worker() == 0
                         || !cluster.lastReport(shard.id())
                                 .map(GroupReport::hasRoom)

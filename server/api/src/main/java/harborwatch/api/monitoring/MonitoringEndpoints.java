@@ -29,11 +29,19 @@ public final class MonitoringEndpoints implements Endpoints {
     private final Permits scrapes = new Permits(SCRAPES_AT_ONCE);
     private final PrometheusRegistry metrics;
     private final Supplier<Optional<String>> whyNotReady;
+    private final Supplier<Optional<String>> whyNodeIsUnfit;
     private final LongSupplier readersLagMs;
 
-    /** {@code whyNotReady} is empty while this node can save observations. */
+    /**
+     * @param whyNotReady empty while this node can save observations
+     * @param whyNodeIsUnfit those of the reasons that another node may not have
+     */
     public MonitoringEndpoints(
-            PrometheusRegistry metrics, Supplier<Optional<String>> whyNotReady, LongSupplier readersLagMs) {
+            PrometheusRegistry metrics,
+            Supplier<Optional<String>> whyNotReady,
+            Supplier<Optional<String>> whyNodeIsUnfit,
+            LongSupplier readersLagMs) {
+        this.whyNodeIsUnfit = whyNodeIsUnfit;
         this.readersLagMs = readersLagMs;
         this.metrics = metrics;
         this.whyNotReady = whyNotReady;
@@ -50,12 +58,13 @@ public final class MonitoringEndpoints implements Endpoints {
     }
 
     private void readiness(RoutingContext request) {
-        whyNotReady.get().ifPresent(reason -> {
+        boolean isOfNodeAlone = Params.flag(request, "node");
+        (isOfNodeAlone ? whyNodeIsUnfit : whyNotReady).get().ifPresent(reason -> {
             throw new ApiException(503, reason);
         });
         long lagMs = readersLagMs.getAsLong();
         // A sensor that left a node for its readers' sake would send its reports over the very links that are behind.
-        if (!Params.flag(request, "sensors") && lagMs > LONGEST_READERS_LAG_MS) {
+        if (!Params.flag(request, "sensors") && !isOfNodeAlone && lagMs > LONGEST_READERS_LAG_MS) {
             throw new ApiException(503, "this node's readers are %d ms behind".formatted(lagMs));
         }
         Replies.json(request, Map.of("status", "ready", "readers_lag_ms", lagMs));

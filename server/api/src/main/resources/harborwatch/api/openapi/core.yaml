@@ -355,6 +355,10 @@ paths:
           in: query
           description: Ask only whether it can save observations.
           schema: {type: boolean, default: false}
+        - name: node
+          in: query
+          description: Ask only whether it has started and is in touch with the others, whatever ails the whole cluster.
+          schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/Status'}
         '503': {$ref: '#/components/responses/Error'}

@@ -9,7 +9,6 @@ import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.Upgrade;
 import harborwatch.control.topology.Member;
 import harborwatch.control.topology.Topology;
-import harborwatch.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -28,16 +27,10 @@ final class ReadinessTest {
 
     /** Such a node still saves distress, and a Service never falls back on pods that fail their probe. */
     @Test
-    @KnownBug("service-drops-every-pod")
     void theKubernetesServiceKeepsAPodWhoseDiskIsNearlyFull() throws IOException {
-        String manifest = Files.readString(Path.of("../../packaging/statefulset.yaml"));
-        boolean failsItsProbe = manifest.contains("path: /readyz,")
-                && ClusterStatus.whyNotReady(oneNode(false)).isPresent();
-        String service = manifest.substring(manifest.indexOf("name: harbor-watch-node"));
-
-        assertThat(failsItsProbe && !service.contains("publishNotReadyAddresses: true"))
-                .as("is dropped")
-                .isFalse();
+        assertThat(Files.readString(Path.of("../../packaging/statefulset.yaml")))
+                .containsPattern("readinessProbe:\\s+httpGet: \\{path: '/readyz\\?node=true'");
+        assertThat(ClusterStatus.whyNotJoined(oneNode(false))).isEmpty();
     }
 
     private static Cluster oneNode(boolean hasRoom) {

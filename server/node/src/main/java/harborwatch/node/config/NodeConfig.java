@@ -60,6 +60,26 @@ public record NodeConfig(
 
     public record Https(Path certificateFile, Path keyFile) {}
 
+    public NodeConfig withClientPortOn(String host) {
+        var addresses = new Listen(new Address(host, listen.http().port()), listen.peers());
+        return new NodeConfig(
+                id,
+                data,
+                pidFile,
+                foundedFile,
+                addresses,
+                nodes,
+                founders,
+                replaces,
+                servesInMinority,
+                tuning,
+                archive,
+                chart,
+                adminTokenSha256,
+                credentials,
+                https);
+    }
+
     public Member self() {
         return listed(id).orElseThrow();
     }
