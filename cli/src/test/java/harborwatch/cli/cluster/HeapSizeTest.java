@@ -7,9 +7,11 @@ import harborwatch.node.config.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class HeapSizeTest {
     private static final String MACHINE = """
             mount --bind groups /sys/fs/cgroup && mount --bind proc /proc && chmod +x jdk/bin/java &&
-            HARBOR_WATCH_JAVA_OPTS= OMP_NUM_THREADS=4 JAVA_HOME=$PWD/jdk exec ./run node coast/node-1.yaml""";
+            HARBOR_WATCH_JAVA_OPTS= OMP_NUM_THREADS=4 JAVA_HOME=$PWD/jdk exec ./run "$@"\s""";
 
     private final Path root;
 
@@ -65,6 +67,28 @@ final class HeapSizeTest {
         assertThat(heapOn("north middle south", 64)).isEqualTo(heap);
     }
 
+    @Test
+    void precompileTrainsOnSmallHeapsAndDeclinesWhereEvenThoseWouldNotFit() throws IOException {
+        write("jdk/bin/java", "#!/bin/sh\necho \"$HARBOR_WATCH_SMALL_HEAP\"");
+        write("proc/meminfo", "MemTotal: 4194304 kB\nMemAvailable: 3145728 kB");
+        assertThat(launch("precompile")).startsWith("-Xmx384m");
+
+        write("proc/meminfo", "MemTotal: 4194304 kB\nMemAvailable: 1048576 kB");
+        assertThat(launch("precompile"))
+                .contains("of free memory, and there are 1024")
+                .doesNotContain("-Xmx");
+    }
+
+    private String launch(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of("unshare", "-rm", "sh", "-c", MACHINE, "sh"));
+        command.addAll(List.of(arguments));
+        Process launcher = new ProcessBuilder(command)
+                .directory(root.toFile())
+                .redirectErrorStream(true)
+                .start();
+        return new String(launcher.getInputStream().readAllBytes(), UTF_8);
+    }
+
     /** Empty for the usual one. */
     private String heapOn(String hosts, long gib) throws IOException {
         write("proc/meminfo", "MemTotal: " + (gib << 20) + " kB");
@@ -72,11 +96,7 @@ final class HeapSizeTest {
                 .map(host -> new ClusterFolder.Host(host, "main"))
                 .toList();
         var _ = ClusterFolder.create(root.resolve("coast"), machines, 8400, Map.of());
-        Process launcher = new ProcessBuilder("unshare", "-rm", "sh", "-c", MACHINE)
-                .directory(root.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String options = new String(launcher.getInputStream().readAllBytes(), UTF_8);
+        String options = launch("node", "coast/node-1.yaml");
         assertThat(options).startsWith("@").contains("harborwatch.cli.Main node");
         return Stream.of(options.split(" "))
                 .filter(option -> option.startsWith("-Xmx"))
