@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -31,6 +32,8 @@ final class HeapPages {
     private static final int MADV_POPULATE_WRITE = 23;
     /** Other threads cannot map memory during a call. */
     private static final long STEP_BYTES = 2 << 20;
+
+    private static final long GAP_NS = 1_000_000;
 
     record Range(long from, long to) {}
 
@@ -74,6 +77,8 @@ final class HeapPages {
             int status = 0;
             for (long at = heap.from; at < heap.to && status == 0; at += STEP_BYTES) {
                 status = (int) madvise.invokeExact(at, Math.min(STEP_BYTES, heap.to - at), MADV_POPULATE_WRITE);
+                // A start maps memory hundreds of times. With no gaps, each would wait for a whole call.
+                LockSupport.parkNanos(GAP_NS);
             }
         } catch (Throwable impossible) {
             throw new IllegalStateException("a C function threw", impossible);
