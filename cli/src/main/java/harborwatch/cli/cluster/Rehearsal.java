@@ -82,9 +82,7 @@ final class Rehearsal implements Network {
             return new Rehearsal().play(LENGTH_MS, cutShort);
         }
         TrainedClasses.beside(NodeProcess.cache()).initialise();
-        int liveTracks = new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
-        Compilation.awaitIdleCompilers(cutShort);
-        return liveTracks;
+        return new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
     }
 
     private int play(long lengthMs, BooleanSupplier cutShort) {

@@ -47,8 +47,11 @@ public enum Compilation {
                 && System.getProperty("java.vm.info").contains("sharing");
     }
 
-    /** What they have not finished when load comes, they take from the workers. */
-    public static void awaitIdleCompilers(BooleanSupplier cutShort) {
+    /** A precompiled node's rehearsal only fills their queues. What they have not finished when load comes, they take from the workers. */
+    static void awaitIdleCompilers(BooleanSupplier cutShort) {
+        if (!isPrecompiled()) {
+            return;
+        }
         CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
         for (long waitedMs = 0; waitedMs < LONGEST_WAIT_MS; waitedMs += IDLE_FOR_MS) {
             long beforeMs = compilers.getTotalCompilationTime();

@@ -17,6 +17,10 @@ final class WarmUp {
     private static final long LONGEST_FOR_PORT_MS = 20_000;
     /** However light its load, a worker whose code has never run takes over a second for its first step. */
     private static final long LONGEST_BESIDE_LIGHT_LOAD_MS = 5_000;
+    /** A node that is short of CPU would take minutes, while the others met the next fault alone. */
+    private static final long LONGEST_AMID_LOAD_MS = 30_000;
+    /** With the rehearsal's own time. Under a load the compilers are never quite idle, and they get to the hottest code first. */
+    private static final long LONGEST_FOR_COMPILERS_AMID_LOAD_MS = 9_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_PROBE_MS = 30_000;
 
@@ -51,7 +55,7 @@ final class WarmUp {
     }
 
     /**
-     * In a busy cluster the whole rehearsal is run, while the others carry the load. Beside a light load its start is enough, and
+     * In a busy cluster the whole rehearsal is run, within a limit, while the others carry the load. Beside a light load its start is enough, and
      * ends if a worker comes. In an idle one it runs beside a
      * probe, which goes on until it is passed. At a time limit the node is ready if the probe is passed, and rehearses on; if not,
      * the rehearsal gives way to the probe. Both end when real work comes.
@@ -66,13 +70,17 @@ final class WarmUp {
         ofPort.accept(
                 () -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS || (mayEndOutage && highestLoad() > 0));
         if (busy) {
-            rehearsal.accept(() -> false);
+            rehearsal.accept(() -> monotonicMs.getAsLong() >= startedMs + LONGEST_AMID_LOAD_MS);
+            Compilation.awaitIdleCompilers(
+                    () -> monotonicMs.getAsLong() >= startedMs + LONGEST_FOR_COMPILERS_AMID_LOAD_MS);
         } else if (highestLoad() == 0) {
-            runWhileIdle(rehearsal, probe, startedMs);
+            runWhileIdle(rehearsal.andThen(Compilation::awaitIdleCompilers), probe, startedMs);
         } else if (!hasWorker.getAsBoolean()) {
             busy = true;
             long endMs = monotonicMs.getAsLong() + LONGEST_BESIDE_LIGHT_LOAD_MS;
-            rehearsal.accept(() -> monotonicMs.getAsLong() >= endMs || hasWorker.getAsBoolean());
+            rehearsal
+                    .andThen(Compilation::awaitIdleCompilers)
+                    .accept(() -> monotonicMs.getAsLong() >= endMs || hasWorker.getAsBoolean());
         }
         finish(startedMs);
     }

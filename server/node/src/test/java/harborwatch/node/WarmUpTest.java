@@ -136,6 +136,23 @@ final class WarmUpTest {
         assertThat(warmUp.isColdAmidLoad()).isEqualTo(expectedMs > 0);
     }
 
+    @Test
+    void aNodeThatIsShortOfCpuDoesNotLeaveTheOthersAloneForMinutes() {
+        var warmUp = new WarmUp(() -> healthAt(50_000), () -> false, () -> nowMs, Compilation.PRECOMPILED);
+
+        warmUp.run(
+                _ -> {},
+                cutShort -> {
+                    while (nowMs < 134_000 && !cutShort.getAsBoolean()) {
+                        nowMs += 1000;
+                    }
+                },
+                drillThatIsSlowUntil(0));
+
+        assertThat(nowMs).isEqualTo(30_000);
+        assertThat(warmUp.isDone()).isTrue();
+    }
+
     private void rehearse(BooleanSupplier cutShort) {
         while (rehearsedMs < WHOLE_REHEARSAL_MS && !cutShort.getAsBoolean()) {
             nowMs += 1000;
