@@ -82,9 +82,7 @@ record ClusterView(
 
     @Override
     public boolean isStandingBy(int node) {
-        return gossip.current(node)
-                .filter(heartbeat -> heartbeat.condition().standingBy())
-                .isPresent();
+        return gossip.isStandingBy(node);
     }
 
     @Override

@@ -5,12 +5,14 @@ import harborwatch.control.plan.GroupReport;
 import harborwatch.control.plan.Health;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
+import harborwatch.control.topology.Member;
 import harborwatch.model.ByteReader;
 import harborwatch.model.ByteWriter;
 import harborwatch.node.Release;
 import harborwatch.node.gossip.Digest.Entry;
 import harborwatch.node.gossip.Heartbeat.Claim;
 import harborwatch.node.gossip.Heartbeat.Condition;
+import harborwatch.node.link.Address;
 import harborwatch.stream.cluster.ClusterLevel;
 import harborwatch.stream.cluster.Lane;
 import harborwatch.stream.cluster.Peers;
@@ -49,6 +51,7 @@ public final class Gossip {
     /** A new leader's first report follows its claim within a few beats. */
     private static final long STOPPED_AFTER_MS = 1_000;
 
+    private static final long LONGEST_START_MS = 60_000;
     private static final int HEARTBEATS_PASSED_ON = 6;
     private static final long LEAST_TOLD_LAG_MS = 1_000;
     private static final Logger log = LoggerFactory.getLogger(Gossip.class);
@@ -140,9 +143,28 @@ public final class Gossip {
 
     /** Blocks, as {@link Starvation#review} does. */
     public void reviewCores(Starvation starvation) {
-        if (!condition.standingBy()) {
+        if (isAnotherStartingOnThisHost()) {
+            cores = starvation.excuse();
+        } else if (!condition.standingBy()) {
             cores = starvation.review(accusers.stream().anyMatch(node -> node != peers.self() && isStarved(node)));
         }
+    }
+
+    /** Its compilers take the cores for some seconds. A verdict would outlast that, and heap all workers on a third node. */
+    private boolean isAnotherStartingOnThisHost() {
+        long nowMs = monotonicMs.getAsLong();
+        Map<Integer, Member> members = copy.get().topology().members();
+        Member self = members.get(peers.self());
+        return self != null
+                && members.values().stream()
+                        .filter(member -> member.id() != self.id()
+                                && nowMs - liveness.upSinceMs(member.id()) < LONGEST_START_MS
+                                && isStandingBy(member.id()))
+                        .anyMatch(member -> hostOf(member).equals(hostOf(self)));
+    }
+
+    private static String hostOf(Member member) {
+        return Address.parse(member.peers()).host();
     }
 
     /** Due before each beat. One long lag is a pause of the process. */
@@ -238,6 +260,11 @@ public final class Gossip {
                                 .count();
     }
 
+    /** Whether it is up, but starting or stopping. */
+    public boolean isStandingBy(int node) {
+        return current(node).filter(beat -> beat.condition().standingBy()).isPresent();
+    }
+
     /** A node's newest heartbeat, if it is up. */
     public Optional<Heartbeat> current(int node) {
         return Optional.ofNullable(heard.get(node))
@@ -283,12 +310,15 @@ public final class Gossip {
         var upForMs = new HashMap<Integer, Long>();
         var downForMs = new HashMap<Integer, Long>();
         var capacities = new HashMap<Integer, Capacity>();
+        boolean isAnyStandingBy = topology.members().keySet().stream().anyMatch(this::isStandingBy);
         for (int node : topology.members().keySet()) {
             Heard last = heard.get(node);
             if (last == null || !isUp(node)) {
                 downForMs.put(node, nowMs - Math.max(startedAtMs, liveness.heardAtMs(node)));
             } else if (!last.heartbeat().condition().standingBy()) {
-                upForMs.put(node, nowMs - Math.max(last.willingSinceMs(), liveness.upSinceMs(node)));
+                // It has warmed up while it stood by, so that time counts, unless others are about to follow it.
+                long sinceMs = isAnyStandingBy ? last.willingSinceMs() : startedAtMs;
+                upForMs.put(node, nowMs - Math.max(sinceMs, liveness.upSinceMs(node)));
                 capacities.put(node, last.heartbeat().condition().capacity());
             }
         }

@@ -100,6 +100,16 @@ public final class Starvation {
         return state;
     }
 
+    /** In place of a review, while the cores are known to be taken for a short time only. It forgets what it has found. */
+    State excuse() {
+        reviewedAtMs = gauges.monotonicMs.getAsLong();
+        waitedMs = gauges.waitedMs.getAsLong();
+        usedMs = gauges.usedMs.getAsLong();
+        starvedReviews = 0;
+        state = State.FED;
+        return state;
+    }
+
     /** The process's own threads may be busier during the task than they were before it. */
     private double slowdown(double usedShareBefore) {
         long fromMs = gauges.monotonicMs.getAsLong();

@@ -3,6 +3,7 @@ package harborwatch.node.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.control.plan.GroupReport;
+import harborwatch.control.plan.Health;
 import harborwatch.control.plan.Placer;
 import harborwatch.control.state.ClusterState;
 import harborwatch.control.state.StateCopy;
@@ -24,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GossipTest {
@@ -215,6 +217,52 @@ final class GossipTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1000, false", "2, 70000, true", "3, 1000, true"})
+    void aNodeIsNotStarvedByTheStartOfAnotherOnItsHost(int starting, long sinceItsStartMs, boolean isStarved) {
+        NODES.forEach(this::start);
+        NODES.stream().filter(node -> node != starting).forEach(this::offerWork);
+        pass(sinceItsStartMs);
+        var starvation = new Starvation(new Starvation.Gauges(() -> trueTimeMs, () -> trueTimeMs, () -> 0, () -> 6));
+
+        for (int review = 0; review < 5; review++) {
+            pass(Gossip.BEAT_EVERY_MS);
+            node(1).reviewCores(starvation);
+        }
+        offerWork(starting);
+        pass(1000);
+
+        assertThat(node(3).current(1).orElseThrow().followers().slow().contains(1))
+                .isEqualTo(isStarved);
+    }
+
+    @Test
+    void aNodeThatHasWarmedUpOnItsReturnMayBeGivenWorkersAtOnce() {
+        NODES.forEach(this::start);
+        pass(2 * Health.WARM_UP_MS);
+        assertThat(node(2).health().isWarm(1)).isFalse();
+
+        List.of(1, 2).forEach(this::offerWork);
+        pass(Gossip.BEAT_EVERY_MS);
+        assertThat(node(2).health().isWarm(1)).as("another is about to follow").isFalse();
+
+        offerWork(3);
+        pass(Gossip.BEAT_EVERY_MS);
+        assertThat(node(2).health().isWarm(1)).isTrue();
+
+        Gossip paused = Objects.requireNonNull(running.remove(1));
+        pass(3000);
+        running.put(1, paused);
+        pass(Health.WARM_UP_MS - 1000);
+        assertThat(node(2).health().isWarm(1))
+                .as("but not one that has just woken")
+                .isFalse();
+    }
+
+    private void offerWork(int node) {
+        node(node).describe(new Condition(false, "", List.of()));
+    }
+
     /** Each node leads a log, and an append takes as long as the slower of its two ends. */
     private void replicate(int seconds, double... msByNode) {
         for (long passed = 0; passed < seconds * 1000L; passed += Gossip.BEAT_EVERY_MS) {
@@ -269,7 +317,9 @@ final class GossipTest {
 
     private void start(int id) {
         var peers = network.peersOf(id);
-        var members = NODES.stream().map(node -> new Member(node, "", "", "")).toList();
+        var members = NODES.stream()
+                .map(node -> new Member(node, "", "", (node < 3 ? "shared:" : "own:") + node))
+                .toList();
         var copy = new StateCopy(
                 ClusterState.initial(Placer.found(members, 9, new Placer.Policy(2, 5, 60_000))), peers, Runnable::run);
         long bootMs = trueTimeMs - id * 1000L;
