@@ -12,6 +12,8 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.Observations;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +157,10 @@ class ProxyTest {
     @ValueSource(ints = {100_000, 4_000})
     void requestsAreCutToItsLimitOnBodies(int mostBytes) {
         proxy.on("/v1/observations", exchange -> save(exchange, mostBytes));
-        try (Sender sender = client.sender(Format.BINARY)) {
+        // With a clock that stands still, a slow answer is no reason to send again.
+        var nodes = new Nodes(
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(), List.of(proxy.url()), "t");
+        try (var sender = new Sender(nodes, Format.BINARY, InstantSource.system(), () -> 0)) {
             int count = mostBytes / 5;
             assertThat(sender.send(reports(count)).join().saved()).isEqualTo(count);
             assertThat(savedSeqs).hasSize(count).doesNotHaveDuplicates();
@@ -185,6 +190,7 @@ class ProxyTest {
             strays.add(exchange.getRequestURI());
             new Reply(404, "", Map.of()).send(exchange);
         });
+        proxy.on("/harbor/readyz", ofNode(200, "{}")::send);
         proxy.on("/harbor/v1/observations", exchange -> save(exchange, Integer.MAX_VALUE));
         proxy.on("/harbor/v1/routes", exchange -> {
             String cells = Base64.getEncoder().encodeToString(ByteWriter.bytesOf(new CellMap(9, 1)::write));

@@ -99,6 +99,8 @@ final class FakeNode implements AutoCloseable {
                 exchange -> reply(exchange, whoamiStatus, "{\"now\":" + System.currentTimeMillis() + "}"));
         server.createContext(
                 "/v1/cot", exchange -> reply(exchange, 200, Objects.requireNonNullElse(cotEvents.poll(), "")));
+        // A sender asks this of a node that is slow to answer, and without it would send again.
+        server.createContext("/readyz", exchange -> reply(exchange, status, "{}"));
         server.start();
     }
 
@@ -127,11 +129,12 @@ final class FakeNode implements AutoCloseable {
         for (int row = 0; row < rows.size(); row++) {
             Verdict verdict = verdictByLatitude.apply(rows.latE7[row]);
             if (verdict == Verdict.SAVED) {
-                if (DistressLane.isDistress(rows, row)) {
+                String id = rows.sensor[row] + "/" + rows.seq[row];
+                if (DistressLane.isDistress(rows, row) && !latitudeById.containsKey(id)) {
                     latitudesInDistress.add(rows.latE7[row]);
                 }
                 timeByLatitude.put(rows.latE7[row], rows.time[row]);
-                latitudeById.put(rows.sensor[row] + "/" + rows.seq[row], rows.latE7[row]);
+                latitudeById.put(id, rows.latE7[row]);
             } else {
                 refused.add("{\"line\":%d,\"reason\":\"%s\",\"detail\":\"why\"}".formatted(row + 1, verdict.label()));
             }
