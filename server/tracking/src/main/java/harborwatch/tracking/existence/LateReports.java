@@ -16,6 +16,7 @@ import harborwatch.tracking.rows.Allowance;
 import harborwatch.tracking.rows.Changes;
 import harborwatch.tracking.sensor.AwakeClock;
 import harborwatch.tracking.sensor.Report;
+import harborwatch.tracking.sensor.SteadyDelay;
 import harborwatch.tracking.state.Meter;
 import harborwatch.tracking.state.Tracks;
 import harborwatch.tracking.track.Contest;
@@ -116,6 +117,15 @@ public final class LateReports {
         Trail trail = track.trail;
         return trail != null
                 && IntStream.rangeClosed(0, trail.before((int) timeMs)).anyMatch(trail::isPublished);
+    }
+
+    /** Call it before a late fix moves its track on. One slow station of a hub, or a slow clock, makes all of a ship's fixes so. */
+    public void excuseIfSteady(Track track, Report fix) {
+        SteadyDelay delay = track.backlog.fixDelay == null ? new SteadyDelay() : track.backlog.fixDelay;
+        track.backlog.fixDelay = delay;
+        if (delay.holds(clock.nowMs() - fix.timeMs, clock.nowMs())) {
+            fix.excuseLateness(clock.awakeMs());
+        }
     }
 
     /** Call it for each report that has started a track or updated its filter. */

@@ -1,5 +1,8 @@
 package harborwatch.tracking.track;
 
+import harborwatch.tracking.sensor.SteadyDelay;
+import org.jspecify.annotations.Nullable;
+
 /** What late reports have added to a {@link Track}. It is kept by {@code LateReports}. */
 public final class Backlog {
     /** When one last came. */
@@ -16,4 +19,7 @@ public final class Backlog {
 
     /** What they say for its object having been there, as log odds. */
     public float lateEvidence;
+
+    /** That of its transponder, while the fixes that move it on are late. */
+    public @Nullable SteadyDelay fixDelay;
 }
