@@ -59,6 +59,7 @@ final class Case {
     private static final int GRAVITY = NOTES + 14;
     private static final int SOUGHT_TRACK = NOTES + 15;
     private static final int WITHSTOOD = NOTES + 16;
+    private static final int MERGED_AWAY = NOTES + 17;
 
     static final Comparator<Case> OLDEST_FIRST = Comparator.comparing((Case one) -> one.published == null)
             .thenComparingLong(one -> one.alert.raisedMs)
@@ -77,6 +78,9 @@ final class Case {
 
     @Nullable
     SoughtTrack sought;
+
+    /** A supervisor has merged the track that its officer chose. That goes on hidden, and may be shown again on any shard. */
+    boolean wasMergedAway;
 
     /** The time, by its sensor's clock, of the last cancellation that would have ended it but for an officer or a namesake. */
     long withstoodMs;
@@ -180,6 +184,7 @@ final class Case {
     void leaveTrack() {
         track = 0;
         alert.track = 0;
+        wasMergedAway = false;
         sends = Identity.NONE;
         given = Identity.NONE;
         trace.disownTrack();
@@ -533,6 +538,9 @@ final class Case {
         if (sought != null) {
             out.putSection(SOUGHT_TRACK, sought::write);
         }
+        if (wasMergedAway) {
+            out.putSection(MERGED_AWAY, body -> body.putByte(1));
+        }
         if (withstoodMs != 0) {
             out.putSection(WITHSTOOD, body -> body.putLong(withstoodMs));
         }
@@ -645,6 +653,7 @@ final class Case {
             found.guessCalls();
         }
         found.sought = sections.has(SOUGHT_TRACK) ? SoughtTrack.read(sections.reader(SOUGHT_TRACK)) : null;
+        found.wasMergedAway = sections.has(MERGED_AWAY);
         found.withstoodMs = sections.has(WITHSTOOD) ? sections.reader(WITHSTOOD).getLong() : 0;
         return found;
     }

@@ -50,23 +50,40 @@ final class Casualties {
     void followUndoing(Case one, Fleet fleet) {
         Craft own = one.stands() && one.isOfficers() ? SharedTrack.formerCraftOf(one, fleet) : null;
         if (own != null && own.isOnScreen()) {
-            if (one.isCall() && one.track != 0) {
-                fleet.mark(one.track, Emergency.NONE, 0);
-                cases.onTrack(one.track).forEach(cases::touch);
-            }
-            one.leaveTrack();
-            one.calledAs = Identity.NONE;
-            one.alert.identity = null;
-            one.made.officers().stream()
-                    .filter(call -> call.track() != 0)
-                    .findFirst()
-                    .ifPresent(call -> {
-                        one.calledAs = call.identityKey();
-                        one.alert.identity = call.identity();
-                    });
+            leaveSurvivor(one, fleet);
             one.placeOn(own.track());
+        } else if (own != null && !one.wasMergedAway) {
+            one.wasMergedAway = true;
             cases.touch(one);
         }
+    }
+
+    /** The same when another shard says that it shows that craft. {@link KeySearch} then takes the alert there. */
+    void followUndoing(long key, long track, int shard, Fleet fleet, long nowMs) {
+        for (Case one : cases.withKey(key)) {
+            if (SharedTrack.hasLostItsFormerCraft(one, fleet) && one.track != track) {
+                leaveSurvivor(one, fleet);
+                one.sought = new SoughtTrack(track, List.of(shard), nowMs);
+            }
+        }
+    }
+
+    private void leaveSurvivor(Case one, Fleet fleet) {
+        if (one.isCall() && one.track != 0) {
+            fleet.mark(one.track, Emergency.NONE, 0);
+            cases.onTrack(one.track).forEach(cases::touch);
+        }
+        one.leaveTrack();
+        one.calledAs = Identity.NONE;
+        one.alert.identity = null;
+        one.made.officers().stream()
+                .filter(call -> call.track() != 0)
+                .findFirst()
+                .ifPresent(call -> {
+                    one.calledAs = call.identityKey();
+                    one.alert.identity = call.identity();
+                });
+        cases.touch(one);
     }
 
     /** Of one craft's alerts, leaves one that stands, and one for each cancellation. */

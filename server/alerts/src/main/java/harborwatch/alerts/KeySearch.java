@@ -1,6 +1,7 @@
 package harborwatch.alerts;
 
 import harborwatch.alerts.Mail.Letter;
+import harborwatch.model.alert.Craft;
 import harborwatch.model.alert.Fleet;
 import java.util.List;
 
@@ -58,10 +59,15 @@ final class KeySearch {
         }
     }
 
-    void ask(List<Case> open, long nowMs) {
+    void ask(List<Case> open, Fleet fleet, long nowMs) {
         if (Math.abs(nowMs - askedMs) >= ASKS_EVERY_MS) {
             askedMs = nowMs;
             open.stream().filter(one -> one.sought != null).forEach(this::announce);
+            open.stream()
+                    .filter(one -> SharedTrack.hasLostItsFormerCraft(one, fleet))
+                    .flatMap(one -> one.made.officers().stream())
+                    .filter(call -> call.track() != 0)
+                    .forEach(call -> mail.toAll().forEach(letter -> letter.hidden.put(call.key(), call.track())));
         }
     }
 
@@ -76,6 +82,12 @@ final class KeySearch {
             }
             if (track != 0 && fleet.craft(track) == null) {
                 mail.to(letter.from).tracklessKeys.add(key);
+            }
+        });
+        letter.hidden.forEach((key, track) -> {
+            Craft heir = fleet.craft(fleet.heirOf(track));
+            if (heir != null && heir.isOnScreen()) {
+                mail.to(letter.from).shownAgain.put(key, heir.track());
             }
         });
         for (long key : letter.tracklessKeys) {

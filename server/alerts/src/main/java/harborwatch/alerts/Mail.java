@@ -63,6 +63,8 @@ final class Mail {
         private static final int WANTED_KEYS = OTHER_ENDINGS + 7;
         private static final int TRACKLESS_KEYS = OTHER_ENDINGS + 8;
         private static final int DISPUTED = OTHER_ENDINGS + 9;
+        private static final int HIDDEN = OTHER_ENDINGS + 10;
+        private static final int SHOWN_AGAIN = OTHER_ENDINGS + 11;
 
         final int from;
         final List<Ending> endings = new ArrayList<>();
@@ -77,6 +79,11 @@ final class Mail {
         final Set<Long> wantedKeys = new LinkedHashSet<>();
 
         final Set<Long> tracklessKeys = new LinkedHashSet<>();
+
+        /** By the keys of the sender's calls, the tracks that were merged away. And by the receiver's, those that show their craft again. */
+        final Map<Long, Long> hidden = new LinkedHashMap<>();
+
+        final Map<Long, Long> shownAgain = new LinkedHashMap<>();
 
         /** Cancellations that have ended an alert, though one of the sender's craft may have sent them. */
         final List<Ending> disputed = new ArrayList<>();
@@ -115,11 +122,9 @@ final class Mail {
             out.putSection(CALLS, body -> calls.forEach(call -> call.write(body)));
             out.putSection(OLD_ENDINGS, body -> oldEndings.forEach(one -> one.write(body)));
             out.putSection(SHARDS_TOLD, body -> body.putVarint(shardsTold));
-            out.putSection(
-                    KEYS,
-                    body -> keys.entrySet().stream()
-                            .skip(Math.max(0, keys.size() - MOST_KEYS))
-                            .forEach(one -> body.putLong(one.getKey()).putVarint(one.getValue())));
+            out.putSection(KEYS, body -> writeTracks(keys, body));
+            out.putSection(HIDDEN, body -> writeTracks(hidden, body));
+            out.putSection(SHOWN_AGAIN, body -> writeTracks(shownAgain, body));
             out.putSection(WANTED_KEYS, body -> wantedKeys.forEach(body::putLong));
             out.putSection(TRACKLESS_KEYS, body -> tracklessKeys.forEach(body::putLong));
             out.putSection(
@@ -156,13 +161,25 @@ final class Mail {
             if (sections.has(SHARDS_TOLD)) {
                 letter.shardsTold = sections.reader(SHARDS_TOLD).getVarintAsInt();
             }
-            for (ByteReader in = sections.reader(KEYS); in.remaining() > 0; ) {
-                letter.keys.put(in.getLong(), in.getVarint());
-            }
+            readTracks(sections.reader(KEYS), letter.keys);
+            readTracks(sections.reader(HIDDEN), letter.hidden);
+            readTracks(sections.reader(SHOWN_AGAIN), letter.shownAgain);
             readKeys(sections.reader(WANTED_KEYS), letter.wantedKeys);
             readKeys(sections.reader(TRACKLESS_KEYS), letter.tracklessKeys);
             letter.disputed.addAll(Ending.readAll(sections.reader(DISPUTED)));
             return letter;
+        }
+
+        private static void writeTracks(Map<Long, Long> byKey, ByteWriter out) {
+            byKey.entrySet().stream()
+                    .skip(Math.max(0, byKey.size() - MOST_KEYS))
+                    .forEach(one -> out.putLong(one.getKey()).putVarint(one.getValue()));
+        }
+
+        private static void readTracks(ByteReader in, Map<Long, Long> byKey) {
+            while (in.remaining() > 0) {
+                byKey.put(in.getLong(), in.getVarint());
+            }
         }
 
         private static void readKeys(ByteReader in, Set<Long> into) {

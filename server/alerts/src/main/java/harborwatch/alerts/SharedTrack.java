@@ -19,7 +19,9 @@ record SharedTrack(Craft craft, Fleet fleet) {
             return true;
         }
         boolean isByLabel = !call.isOfTrack() && Callers.labelOf(craft, signal.identityKey(), fleet) != null;
-        if (labelOf(one) != (isByLabel ? signal.identityKey() : Identity.NONE) || formerCraftOf(one, fleet) != null) {
+        if (labelOf(one) != (isByLabel ? signal.identityKey() : Identity.NONE)
+                || one.wasMergedAway
+                || formerCraftOf(one, fleet) != null) {
             return false;
         }
         Sighting stated = signal.sighting();
@@ -32,6 +34,8 @@ record SharedTrack(Craft craft, Fleet fleet) {
     /** For two cases on this track, of which one at least is an officer's. */
     boolean mayUnite(Case one, Case other) {
         if (labelOf(one) != labelOf(other)
+                || one.wasMergedAway
+                || other.wasMergedAway
                 || formerCraftOf(one, fleet) != null
                 || formerCraftOf(other, fleet) != null
                 || one.made.areForAnotherCraftThan(other.made)) {
@@ -50,6 +54,11 @@ record SharedTrack(Craft craft, Fleet fleet) {
                 .distinct()
                 .toArray();
         return heirs.length == 1 && heirs[0] != one.track ? fleet.craft(heirs[0]) : null;
+    }
+
+    /** The hidden track has left this shard, or has ended. */
+    static boolean hasLostItsFormerCraft(Case one, Fleet fleet) {
+        return one.wasMergedAway && one.stands() && formerCraftOf(one, fleet) == null;
     }
 
     private long labelOf(Case one) {

@@ -147,6 +147,7 @@ public final class Watch {
             briefing.read(letter);
             search.read(letter, fleet, nowMs);
             keySearch.read(letter, fleet, nowMs);
+            letter.shownAgain.forEach((key, track) -> casualties.followUndoing(key, track, letter.from, fleet, nowMs));
         }
         arrivals.forEach(search::noteArrival);
         Set<Long> answered = hear(Heard.in(turn), fleet, nowMs);
@@ -293,7 +294,7 @@ public final class Watch {
             }
         }
         search.ask(open, fleet, nowMs);
-        keySearch.ask(open, nowMs);
+        keySearch.ask(open, fleet, nowMs);
         raiser.recount(open);
         if (nowMs - trimmedMs >= TRIM_MS) {
             trimmedMs = nowMs;

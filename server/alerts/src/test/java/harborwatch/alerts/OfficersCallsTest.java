@@ -16,7 +16,6 @@ import harborwatch.model.alert.AlertCommand.Hear;
 import harborwatch.model.alert.AlertOutcome.Result;
 import harborwatch.model.alert.Place;
 import harborwatch.model.alert.Signal;
-import harborwatch.testing.KnownBug;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -419,7 +418,6 @@ final class OfficersCallsTest {
     }
 
     @Test
-    @KnownBug("merge-that-ends-across-an-edge-keeps-pan-pan")
     void aCallGoesBackToItsBoatIfThatIsShownAgainOnAnotherShard() {
         Ship skiff = coast.ship(0, NAMELESS, 0);
         coast.tell(0, on(skiff, NONE, "PAN-PAN engine"));
