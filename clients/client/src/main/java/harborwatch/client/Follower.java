@@ -130,12 +130,14 @@ public final class Follower implements AutoCloseable {
         } catch (RefusedException e) {
             throw e;
         } catch (IOException e) {
+            nodes.spares.turnTo();
             Thread.sleep(RETRY_DELAY);
         }
     }
 
     private void follow(Connection connection) {
         ImpatientStream wire = connection.reply.wire();
+        nodes.spares.learnDuring(connection.reply);
         try (InputStream _ = connection.reply.body()) {
             for (Message message = connection.first; !done.isDone(); message = connection.messages.next()) {
                 deliver(message);

@@ -169,6 +169,18 @@ public final class HarborClient implements AutoCloseable {
                 node -> nodes.open(node, pathAndQuery, patience).body());
     }
 
+    /** The same for a reader that runs for long. Once no node has answered, its next call also tries those that it was not given. */
+    public InputStream openAnywhere(String pathAndQuery, Duration patience) throws IOException {
+        try {
+            Nodes.Endless reply = nodes.firstToAnswer(node -> nodes.open(node, pathAndQuery, patience));
+            nodes.spares.learnDuring(reply);
+            return reply.body();
+        } catch (IOException e) {
+            nodes.spares.turnTo();
+            throw e;
+        }
+    }
+
     /**
      * Like {@link #open(String, Duration)}, for the bytes of a view, from the node that serves that area. If another has
      * to stand in, a read fails once that node is back. Then open the view again.

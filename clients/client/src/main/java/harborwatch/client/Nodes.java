@@ -80,6 +80,8 @@ final class Nodes {
     /** Under overload a node shares its intake between senders, and tells them apart by this. */
     private final String agent = "harbor-watch-client/" + UUID.randomUUID();
 
+    final Spares spares = new Spares(this);
+
     private final ReplyCheck replies = new ReplyCheck();
     private final List<URI> given;
     private final CopyOnWriteArrayList<URI> known;
@@ -416,6 +418,10 @@ final class Nodes {
             listed = new HashSet<>(members);
             failed.keySet().retainAll(known);
         }
+    }
+
+    synchronized void addListed(Collection<URI> some) {
+        known.addAllAbsent(some.stream().filter(listed::contains).toList());
     }
 
     /** The preferred node unless it has failed; else the first that has not; else each in turn. */

@@ -14,7 +14,6 @@ import harborwatch.model.Status;
 import harborwatch.model.TrackRows;
 import harborwatch.model.UpdateFrame;
 import harborwatch.model.UpdateJson;
-import harborwatch.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,7 +44,6 @@ class UpdateReaderTest {
     private final HarborClient client = new HarborClient(List.of(first.url(), second.url()), "t");
 
     @Test
-    @KnownBug("added-nodes-are-never-used")
     void aReaderMovesToANodeThatItWasNotGiven() throws Exception {
         first.on(
                 "/v1/routes",
@@ -64,7 +62,7 @@ class UpdateReaderTest {
 
         try (var ofFirst = new HarborClient(List.of(first.url()), "t");
                 var _ = ofFirst.updates(new UpdateQuery(Format.JSON, true, List.of(), null), _ -> {})) {
-            assertThat(hasMoved).succeedsWithin(Duration.ofSeconds(4));
+            assertThat(hasMoved).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 

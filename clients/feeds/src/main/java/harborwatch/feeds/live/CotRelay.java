@@ -112,7 +112,7 @@ public final class CotRelay {
 
     private static InputStream open(HarborClient client, String path, String casualties, Duration patience)
             throws IOException {
-        return client.open(casualties.isEmpty() ? path : path + "&casualties=" + casualties, patience);
+        return client.openAnywhere(casualties.isEmpty() ? path : path + "&casualties=" + casualties, patience);
     }
 
     /** The tracks to name on the next connection. */
