@@ -39,19 +39,37 @@ function inForm(typed: string): string {
 }
 
 const HEADING = /^(?!.*[\d:]).*\b(mmsi|imo|icao|identity)\b.*\n/i;
-/** It has a letter, and is neither a spoilt number nor a spoilt identity. */
-const isName = (cell: string) => /\p{L}/u.test(cell) && !/[:"]|\d{4}|^\s*(mmsi|imo|icao)\b/i.test(cell);
+const NUMBERS_HEADING = /\b(mmsi|imo|icao|identity)\b/i;
+/** Those that begin with another 9 are allotted to nothing. */
+const MMSI = /^([0-8]\d\d|97[024]|9[89]\d)\d{6}$/;
+/** A number or an identity, sound or spoilt. A name, a call sign, a length or a date is none. */
+const MEANT = /^(?=(.*\d){5})[\da-z]{7,10}$|^"|^(mmsi|imo|icao)\b|^[a-z\d]*[a-z][a-z\d]* *:/i;
 
-/** A spreadsheet's rows may have a heading, and names beside the numbers. A row of names alone stays, to be refused. */
+/** Without a heading, only a cell's form says what it is. */
+function numbersAmong(cells: string[]): string[] {
+  const meant = cells.filter((cell) => MEANT.test(cell) || /\d{9}/.test(cell));
+  const mmsis = meant.filter((cell) => /^\d{9}$/.test(cell));
+  const doubtful = mmsis.find((cell) => !MMSI.test(cell)) ?? (meant.length < cells.length ? mmsis[1] : undefined);
+  if (doubtful !== undefined)
+    throw new Error(`Not saved: "${doubtful}" may not be a ship's MMSI. Paste the heading too, or only that column.`);
+  return meant;
+}
+
+/** A spreadsheet's rows may have a heading, and other columns. A row with no number stays, to be refused. */
 function withoutWords(text: string): string {
-  const parting = text.includes('\t') ? '\t' : HEADING.test(text) && !text.includes('"') ? /[,;]/ : undefined;
+  const heading = HEADING.exec(text)?.[0];
+  const parting = text.includes('\t') ? '\t' : heading && !text.includes('"') ? /[,;]/ : undefined;
   const rows = text.replace(HEADING, '').split('\n');
-  const cellsOf = (row: string) => (parting ? row.split(parting) : [row]);
+  if (!parting) return rows.join('\n');
+  const titles = heading?.split(parting);
+  const numbersIn = (cells: string[]) =>
+    cells.length === titles?.length
+      ? cells.filter((_, column) => NUMBERS_HEADING.test(titles[column] ?? ''))
+      : numbersAmong(cells.filter((cell) => cell !== ''));
   return rows
     .map(
       (row) =>
-        cellsOf(row)
-          .filter((cell) => !isName(cell))
+        numbersIn(row.split(parting).map((cell) => cell.trim()))
           .join('\t')
           .trim() || row,
     )
@@ -61,9 +79,12 @@ function withoutWords(text: string): string {
 /** The identities in what was typed or pasted, in the form that reports have. It throws at anything else. */
 export const identitiesIn = (text: string) => [
   ...new Set(
-    withoutWords(text.replace(/\r\n?/g, '\n'))
-      .replace(/\p{Cf}/gu, '')
-      .replace(/\p{Zs}/gu, ' ')
+    withoutWords(
+      text
+        .replace(/\r\n?/g, '\n')
+        .replace(/\p{Cf}/gu, '')
+        .replace(/\p{Zs}/gu, ' '),
+    )
       .match(ANY)
       ?.map(inForm),
   ),

@@ -24,23 +24,23 @@ const readOrRefused = (pasted: string) => {
   }
 };
 
-// These show open bugs: watch-list-misreads-pasted-rows and watch-list-refuses-usual-columns.
+// These two show an open bug: watch-list-misreads-pasted-rows.
 test.fails('a ship with two numbers is one entry', () =>
   expect(readOrRefused('STAR\t9074729\t237555030')).not.toHaveLength(2),
-);
-
-test.fails('a phone number is no ship', () =>
-  expect(readOrRefused('STAR\t237555030\t912345678')).not.toContain('mmsi:912345678'),
-);
-
-test.fails('a mistyped MMSI is not dropped in silence', () =>
-  expect(() => identitiesIn('STAR\t9074729\t237O55O30')).toThrow('237O55O30'),
 );
 
 test.fails("a coast station's MMSI that has lost its zeros is no IMO number", () =>
   expect(readOrRefused('5030000')).not.toContain('imo:5030000'),
 );
 
-test.fails.each(['OCEAN 2000', 'SV1234', '17', '2026-03-01', '-'])('a column with %s is passed over', (cell) =>
+test.each(['912345678', '612345678'])('the phone number %s is no ship', (phone) => {
+  expect(() => identitiesIn(`STAR\t237555030\t${phone}`)).toThrow(phone);
+  expect(identitiesIn(`Name\tMMSI\tPhone\nSTAR\t237555030\t${phone}`)).toEqual(['mmsi:237555030']);
+});
+
+test('a mistyped MMSI is not dropped in silence', () =>
+  expect(() => identitiesIn('STAR\t9074729\t237O55O30')).toThrow('237O55O30'));
+
+test.each(['OCEAN 2000', 'SV1234', '17', '2026-03-01', '-'])('a column with %s is passed over', (cell) =>
   expect(readOrRefused(`237555030\t${cell}`)).toEqual(['mmsi:237555030']),
 );
