@@ -2,7 +2,7 @@
 import { computed, effect, untracked } from '@preact/signals';
 import type { FeatureCollection } from 'geojson';
 import { ringsAt, ringsNow } from '../alerts/rings';
-import type { Bbox, LonLat } from '../geo/mercator';
+import { shortWay, worldPx, xOf, yOf, type Bbox, type LonLat } from '../geo/mercator';
 import type { Overloaded } from '../picture/frames';
 import { alerts } from '../state/alerts';
 import { callDraft, draftCallAt } from '../state/calls';
@@ -24,6 +24,7 @@ import { worldCoastline } from './world';
 import { sectorShapes, sketchShapes, zoneShapes } from './zone-shapes';
 
 const CLICK_REACH_PX = 16;
+const CLOSING_PX = 6;
 const FOLLOW_SLACK_PX = 40;
 const NO_POINTS: LonLat[] = [];
 
@@ -72,11 +73,18 @@ function followPointer({ map }: Chart): void {
   map.on('move', () => last && locate(last));
 }
 
+/** A click that closes a drawing never hits its first corner exactly, and the ring would then cross itself. */
+function snapped(place: LonLat, [first, ...others]: LonLat[]): LonLat {
+  if (!first || others.length < 2) return place;
+  const apart = Math.hypot(shortWay(xOf(place[0]) - xOf(first[0])), yOf(place[1]) - yOf(first[1]));
+  return apart * worldPx(store.camera.peek()?.zoom ?? 0) <= CLOSING_PX ? first : place;
+}
+
 async function pointAt(place: LonLat, reachPx: number, labelled?: string): Promise<void> {
   const trackWithin = async (px: number) => labelled ?? (await engine.nearest(place, px))?.id;
   const corners = store.sketch.peek();
   if (callDraft.peek()?.isPointing) draftCallAt(place);
-  else if (corners) store.sketch.value = [...corners, place];
+  else if (corners) store.sketch.value = [...corners, snapped(place, corners)];
   else if (store.ruler.peek()) store.mark(place, await trackWithin(CLICK_REACH_PX));
   else store.select((await trackWithin(reachPx)) ?? '');
 }

@@ -28,6 +28,8 @@ const WIDEST_SEARCH_ZOOM = 5;
 
 export const areasOpen = signal(false);
 const edited = signal<Draft>();
+/** What a new zone was drawn as. */
+let lastDrawn: LonLat[] = [];
 const searched = signal<Zone>();
 onChangeOfOfficer(() => (searched.value = undefined));
 onChangeOfOfficer(() => ([areasOpen.value, edited.value, sketch.value] = [false, undefined, undefined]));
@@ -163,16 +165,22 @@ export function SketchBar({ drawn }: { drawn: LonLat[] }) {
   const { edit, outcome } = useEdits();
   const corners = drawn.map(([lon, lat]): LonLat => [Number(lonNear(lon, 0).toFixed(6)), Number(lat.toFixed(6))]);
   const [first] = corners;
+  const ring = corners.length > 1 && drawn.at(-1) === drawn[0] ? corners.slice(0, -1) : corners;
   const end = () => (sketch.value = undefined);
   const asZone = (label: string, geometry: Zone['geometry']) => (
-    <button onClick={() => ([edited.value, sketch.value] = [{ id: '', geometry, properties: {} }, undefined])}>
+    <button
+      onClick={() =>
+        ([edited.value, sketch.value, lastDrawn] = [{ id: '', geometry, properties: {} }, undefined, drawn])
+      }
+    >
       {label}
     </button>
   );
   const asSector = () => {
     const name = prompt('Name of the sector')?.trim();
     const seen = sectors.peek().find((each) => each.name === name);
-    if (name && (!seen || confirm(`Give ${name} this shape?`))) edit(writeSector('POST', name, seen, { corners }), end);
+    if (name && (!seen || confirm(`Give ${name} this shape?`)))
+      edit(writeSector('POST', name, seen, { corners: ring }), end);
   };
   return (
     <div class="hint">
@@ -181,7 +189,7 @@ export function SketchBar({ drawn }: { drawn: LonLat[] }) {
       {first && <button onClick={() => (sketch.value = drawn.slice(0, -1))}>Undo</button>}{' '}
       {first && corners.length === 1 && asZone('Circle', { type: 'Point', coordinates: first })}
       {corners.length > 1 && asZone('Line or corridor', { type: 'LineString', coordinates: corners })}{' '}
-      {first && corners.length > 2 && asZone('Zone', { type: 'Polygon', coordinates: [[...corners, first]] })}{' '}
+      {first && corners.length > 2 && asZone('Zone', { type: 'Polygon', coordinates: [[...ring, first]] })}{' '}
       {corners.length > 2 && <button onClick={asSector}>Sector</button>}
       {outcome}
     </div>
@@ -189,7 +197,9 @@ export function SketchBar({ drawn }: { drawn: LonLat[] }) {
 }
 
 export function Areas() {
-  if (edited.value) return <ZoneForm zone={edited.value} onClose={() => (edited.value = undefined)} />;
+  const redraw = () => ([edited.value, sketch.value] = [undefined, lastDrawn]);
+  if (edited.value)
+    return <ZoneForm zone={edited.value} onClose={() => (edited.value = undefined)} onRedraw={redraw} />;
   if (searched.value) return <Passages zone={searched.value} onClose={() => (searched.value = undefined)} />;
   return areasOpen.value && <Lists />;
 }

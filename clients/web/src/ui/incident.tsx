@@ -1,5 +1,5 @@
 /** Keeps what playback shows for an inquiry: as a file, or by a hold on the archive. */
-import { signal } from '@preact/signals';
+import { signal, useSignal } from '@preact/signals';
 import { viewOf, type Bbox } from '../geo/mercator';
 import { dateText } from '../geo/units';
 import type { Period } from '../playback/history';
@@ -27,9 +27,11 @@ const answer = poll<{ holds: Hold[] }>(() => isOpen.value && '/v1/holds', 15_000
 
 function Holds({ fromMs, toMs }: Period) {
   const { edit, fail, outcome } = useEdits();
+  const unsavedReason = useSignal('');
   const close = () => (isOpen.value = false);
   const place = () => {
-    const note = prompt('Why is it held?')?.trim();
+    const note = prompt('Why is it held?', unsavedReason.peek())?.trim();
+    unsavedReason.value = note ?? '';
     if (note === '') fail(new Error('Nothing is held: give a reason.'));
     else if (note)
       edit(
@@ -39,6 +41,7 @@ function Holds({ fromMs, toMs }: Period) {
           to: Math.ceil(toMs),
           note,
         }),
+        () => (unsavedReason.value = ''),
       );
   };
   const show = ({ bbox, from, to }: Hold) => {

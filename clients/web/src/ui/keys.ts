@@ -1,6 +1,7 @@
 import { callDraft, draftCall } from '../state/calls';
 import { merging } from '../state/corrections';
 import { isPartner } from '../state/remote';
+import { token } from '../state/session';
 import {
   change,
   changeFilter,
@@ -28,13 +29,17 @@ function enterList(): void {
   requestAnimationFrame(() => focus('.tracks tbody tr'));
 }
 
+function dropSketch(): void {
+  if ((sketch.peek()?.length ?? 0) < 2 || confirm('Discard this drawing?')) sketch.value = undefined;
+}
+
 function escape(): void {
   if (callDraft.peek()) draftCall();
   else if (ruler.peek()) ruler.value = undefined;
   else if (soughtPlace.peek()) soughtPlace.value = undefined;
-  else if (sketch.peek()) sketch.value = undefined;
+  else if (sketch.peek()) dropSketch();
   else if (merging.peek()) merging.value = undefined;
-  else if (document.activeElement?.matches('body, canvas, .details *')) select('');
+  else if (document.activeElement?.matches('body, canvas, .details :not(input:not(:placeholder-shown))')) select('');
   focusMap();
 }
 
@@ -59,9 +64,11 @@ export const SHORTCUTS: Record<string, [does: string, run: () => void]> = {
 };
 
 export function onKey(event: KeyboardEvent): void {
-  const typing = document.activeElement?.matches('input:not([type=checkbox], [type=range]), select') === true;
+  const typing = document.activeElement?.matches('input:not([type=checkbox], [type=range]), select, textarea') === true;
   const shortcut = SHORTCUTS[event.key];
-  if (!shortcut || event.ctrlKey || event.metaKey || event.altKey || document.querySelector('dialog[open]')) return;
+  const opensCall = event.key === 'd' && token.peek() !== '' && !callDraft.peek();
+  if (!shortcut || event.ctrlKey || event.metaKey || event.altKey) return;
+  if (document.querySelector('dialog[open]') && !opensCall) return;
   if (typing && event.key !== 'Escape') return;
   event.preventDefault();
   shortcut[1]();

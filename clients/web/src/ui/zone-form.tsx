@@ -124,7 +124,7 @@ function RuleFields({ rule, onChange }: { rule: Rule; onChange: (changed?: Rule)
 }
 
 /** What the form has no field for, such as a schedule, stays as it is. */
-export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }) {
+export function ZoneForm({ zone, onClose, onRedraw }: { zone: Draft; onClose: () => void; onRedraw: () => void }) {
   const { edit, outcome } = useEdits();
   const properties = useSignal(zone.properties);
   const { name = '', rules = [], no_new_tracks: mask } = properties.value;
@@ -186,6 +186,11 @@ export function ZoneForm({ zone, onClose }: { zone: Draft; onClose: () => void }
             Cancel
           </button>{' '}
           <button class="primary">Save</button>{' '}
+          {!zone.id && (
+            <button type="button" onClick={onRedraw}>
+              Back to the drawing
+            </button>
+          )}
           {zone.id && (
             <button
               type="button"

@@ -187,3 +187,31 @@ test('a zone that is drawn, and one that is imported, raise alerts after the dea
   await soon(wordsOf(page, 240_000_606)).toMatch(/LISTED .*detained/);
   await acknowledge(page, 240_000_604);
 });
+
+test('neither Esc nor a slip of the mouse discards a call or a drawing', async () => {
+  const page = await open('drafter', 'supervisor', 1, 'at=12,12,12');
+  const pressEscape = async () => {
+    const asked = page.waitForEvent('dialog').then((question) => question.dismiss());
+    await Promise.all([page.keyboard.press('Escape'), asked]);
+  };
+  await click(page, 'Areas');
+  await page.keyboard.press('d');
+  await page.getByLabel('What was said').fill('Taking water');
+  await pressEscape();
+  expect(await page.getByLabel('What was said').inputValue()).toBe('Taking water');
+  await click(page, 'Cancel');
+
+  await click(page, 'Draw one');
+  for (const [x, y] of [
+    [-120, 90],
+    [120, 90],
+    [0, -120],
+    [-120, 93],
+  ] as const)
+    await clickChart(page, x, y);
+  await pressEscape();
+  for (const name of ['Zone', 'Back to the drawing', 'Zone']) await click(page, name);
+  await page.getByLabel('Name').fill('Closed by hand');
+  await click(page, 'Save');
+  await soon(async () => JSON.stringify(await desk.cluster.read('/v1/zones'))).toContain('Closed by hand');
+});
