@@ -1,9 +1,11 @@
-# Nothing that is exported from an exercise says that it was one
+# Nothing that was exported from an exercise said that it was one
 
-- State: open
+- State: fixed
 - Kind: console
 - Found by: an independent test of the console
-- Test: none, since it takes a browser and an exercise, and no export has a field for it yet
+- Test: `playback.test.ts`, `IncidentBundleTest.onlyThatOfAnExerciseSaysThatItWasOne`
 
-A replay is dated at the present time, so a practice distress reads as a real one of today. That holds for every file, the incident's bundle too. The sign-in page has no banner either.
-Only `/v1/map` tells of an exercise, and only the console's frame reads that.
+A replay is dated at the present time, so a practice distress read as a real one of today. Only the console's frame knew of the exercise.
+
+The name of each file that the console saves now begins with EXERCISE. Tracks, alerts and an incident's bundle also say so inside, and so does the bundle's player.
+Observations have only the name, since they must stay lines that can be replayed.

@@ -212,11 +212,12 @@ export class Engine {
     area: Bbox,
     period: Period,
     format: ExportFormat,
+    isExercise: boolean,
   ): Promise<(Summary & { file: Blob }) | { problem: string }> {
     const ask = async (query: string) => (await (await this.read(`/v1/history?${query}`)).json()) as History;
     try {
       const { excerpt, summary } = await fetchExcerpt(ask, area, period);
-      return { ...summary, tracks: excerpt.length, file: exportTracks(excerpt, format) };
+      return { ...summary, tracks: excerpt.length, file: exportTracks(excerpt, format, isExercise) };
     } catch (error) {
       return { problem: explain(error) };
     }

@@ -16,9 +16,9 @@ function textCell(text = ''): string {
  * One row for each position. It has the emergency in which the track was at any time until its next row, with the
  * true times. The byte order mark makes spreadsheets read names as UTF-8.
  */
-function* csv(tracks: Excerpt[]): Generator<string> {
+function* csv(tracks: Excerpt[], isExercise: boolean): Generator<string> {
   yield '\ufefftrack,time,lat,lon,speed_mps,course_deg,alt_m,kind,identity,name,callsign,emergency,';
-  yield 'emergency_from,emergency_to,before_period,crossing\r\n';
+  yield `emergency_from,emergency_to,before_period,crossing${isExercise ? ',exercise' : ''}\r\n`;
   for (const recorded of tracks) {
     yield recorded.points
       .map(([time, ...rest], index) => {
@@ -28,7 +28,7 @@ function* csv(tracks: Excerpt[]): Generator<string> {
         const times = [spells[0]?.from, spells.at(-1)?.to].map((each) => each && iso(each)).join();
         const texts = [recorded.kind, identity, name, callsign, spells[0]?.emergency].map(textCell).join();
         const marks = [recorded.beforePeriod && index === 0, recorded.farEnds?.has(time) ?? false].join();
-        return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts},${times},${marks}\r\n`;
+        return `${textCell(recorded.track)},${iso(time)},${rest.slice(0, 5).join()},${texts},${times},${marks}${isExercise ? ',true' : ''}\r\n`;
       })
       .join('');
   }
@@ -61,7 +61,8 @@ function geometryOf(parts: Vertex[][]): Geometry {
 }
 
 /** One feature for each track, as of its last position in the area, with the times of all its positions in `coordTimes`. */
-function* geojson(tracks: Excerpt[]): Generator<string> {
+function* geojson(tracks: Excerpt[], isExercise: boolean): Generator<string> {
+  const exercise = isExercise || undefined;
   yield '{"type":"FeatureCollection","features":[\n';
   for (const [index, { points, beforePeriod, farEnds, former_names, ...named }] of tracks.entries()) {
     const parts = partsOf(points);
@@ -73,7 +74,7 @@ function* geojson(tracks: Excerpt[]): Generator<string> {
     const crossings = named.crossings?.map(({ from, to }) => ({ from, to }));
     const feature: Feature = {
       type: 'Feature',
-      properties: { ...named, name, callsign, ...last, crossings, before_period: beforePeriod, coordTimes },
+      properties: { ...named, name, callsign, ...last, crossings, before_period: beforePeriod, coordTimes, exercise },
       geometry: geometryOf(parts),
     };
     yield `${index === 0 ? '' : ',\n'}${JSON.stringify(feature)}`;
@@ -87,7 +88,7 @@ const FORMATS = {
 };
 export type ExportFormat = keyof typeof FORMATS;
 
-export function exportTracks(tracks: Excerpt[], format: ExportFormat): Blob {
+export function exportTracks(tracks: Excerpt[], format: ExportFormat, isExercise = false): Blob {
   const { write, type } = FORMATS[format];
-  return new Blob([...write(tracks)], { type });
+  return new Blob([...write(tracks, isExercise)], { type });
 }

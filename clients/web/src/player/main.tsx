@@ -12,6 +12,7 @@ import { Plot, selected } from './plot';
 import style from './player.css?inline';
 
 interface About extends Span {
+  exercise?: boolean;
   bbox: Bbox;
   exported: number;
   exported_by: string;
@@ -140,6 +141,7 @@ render(
     <Plot recording={recording} alerts={alerts} area={about.bbox} timeMs={timeMs} />
     <aside>
       <h1>
+        {about.exercise && 'EXERCISE, '}
         {dateText(about.from)} to {dateText(about.to)}
       </h1>
       <p>

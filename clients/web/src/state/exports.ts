@@ -9,6 +9,7 @@ import { explain, request, requestAny } from '../server/request';
 import { askAny, nodesInOrder } from './ask';
 import { engine } from './engine';
 import { period, viewNotice } from './playback';
+import { isExercise } from './remote';
 import { token } from './session';
 import { camera, selectedId } from './store';
 
@@ -65,7 +66,7 @@ async function saveIncident(query: string, wanted: Period): Promise<string> {
 
 async function saveTracks(format: ExportFormat, wanted: Period): Promise<string> {
   const area = screen();
-  const outcome = await engine.exportArea(area, wanted, format);
+  const outcome = await engine.exportArea(area, wanted, format, isExercise.peek());
   if ('problem' in outcome) throw new Error(outcome.problem);
   const { file, tracks, fromMs, toMs, stepMs, rest } = outcome;
   if (tracks === 0) throw new Error('No track was here in this period.');
@@ -78,7 +79,7 @@ async function saveTracks(format: ExportFormat, wanted: Period): Promise<string>
 async function saveAlerts({ fromMs, toMs }: Period): Promise<string> {
   const query = `from=${Math.floor(fromMs)}&to=${Math.floor(toMs)}`;
   const list = await askAny<AlertList>(`/v1/alerts?${query}`, undefined, ALERTS_TIMEOUT_MS);
-  await save(new Blob([JSON.stringify(list)]), 'json', fromMs, query);
+  await save(new Blob([JSON.stringify(isExercise.peek() ? { exercise: true, ...list } : list)]), 'json', fromMs, query);
   const lacks = list.missing_shards?.length || list.gaps?.length ? ' Some of this period may be missing.' : '';
   return `Saved ${countOf(list.alerts.length, 'alert')}.${lacks}`;
 }
@@ -108,7 +109,7 @@ async function saveObservations(wanted: Period): Promise<string> {
 async function save(file: Blob, extension: string, fromMs: number, query: string): Promise<void> {
   await askAny(`/v1/exports?format=${extension}&${query}`, {});
   const link = document.createElement('a');
-  link.download = `harbor-watch-${new Date(fromMs).toISOString().slice(0, 19).replaceAll(':', '')}Z.${extension}`;
+  link.download = `${isExercise.peek() ? 'EXERCISE-' : ''}harbor-watch-${new Date(fromMs).toISOString().slice(0, 19).replaceAll(':', '')}Z.${extension}`;
   link.href = URL.createObjectURL(file);
   link.click();
   URL.revokeObjectURL(link.href);

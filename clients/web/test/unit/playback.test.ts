@@ -199,3 +199,12 @@ test.fails("a ship's stated position is where her symbol is drawn", () => {
   const stated = recording.moversAt(90_000).map(({ track }) => track.lon.toFixed(3));
   expect(stated).toEqual(lonsAt(recording, 90));
 });
+
+test("each row and feature of an exercise's export says that it was one", async () => {
+  const rows = (await exportTracks(AWKWARD, 'csv', true).text()).trim().split('\r\n');
+  const { features } = JSON.parse(await exportTracks(AWKWARD, 'geojson', true).text()) as { features: object[] };
+
+  expect(rows[0]).toMatch(/,crossing,exercise$/);
+  expect(rows.at(-1)).toMatch(/,false,true$/);
+  expect(features).toMatchObject(AWKWARD.map(() => ({ properties: { exercise: true } })));
+});

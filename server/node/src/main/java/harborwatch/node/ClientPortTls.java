@@ -20,11 +20,13 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.X509KeyManager;
+import org.bouncycastle.asn1.x509.GeneralName;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +38,7 @@ final class ClientPortTls {
     private static final Logger log = LoggerFactory.getLogger(ClientPortTls.class);
     private static final Duration WARN_EVERY = Duration.ofHours(6);
 
-    private record Keys(PemKeyCertOptions options, Instant starts, Instant expires) {}
+    private record Keys(PemKeyCertOptions options, Instant starts, Instant expires, List<String> names) {}
 
     private final Optional<NodeConfig.Https> files;
     private final Vertx vertx;
@@ -57,7 +59,7 @@ final class ClientPortTls {
                     .setCertValue(Buffer.buffer(Pem.of(own)))
                     .setKeyValue(Buffer.buffer(Pem.of(config.credentials().key())));
             keys = new Keys(
-                    options, own.getNotBefore().toInstant(), own.getNotAfter().toInstant());
+                    options, own.getNotBefore().toInstant(), own.getNotAfter().toInstant(), List.of());
         }
         warnOfExpiry();
     }
@@ -107,6 +109,11 @@ final class ClientPortTls {
         }
     }
 
+    /** The hosts that the operator's certificate is for. */
+    List<String> names() {
+        return Optional.ofNullable(keys).map(Keys::names).orElse(List.of());
+    }
+
     Optional<Instant> expiry() {
         return Optional.ofNullable(keys).map(Keys::expires);
     }
@@ -134,11 +141,18 @@ final class ClientPortTls {
         }
         boolean paired;
         X509Certificate[] chain;
+        List<String> names;
         try {
             var manager = (X509KeyManager) options.getKeyManagerFactory(vertx).getKeyManagers()[0];
             String alias = options.loadKeyStore(vertx).aliases().nextElement();
             paired = isPair(manager, alias);
             chain = manager.getCertificateChain(alias);
+            names = Stream.ofNullable(chain[0].getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
+                    .filter(name ->
+                            List.of(GeneralName.dNSName, GeneralName.iPAddress).contains(name.get(0)))
+                    .map(name -> String.valueOf(name.get(1)))
+                    .toList();
         } catch (Exception e) {
             throw new IOException(
                     "https: certificate_file must hold a PEM certificate, and key_file its PEM key without a password ("
@@ -155,7 +169,8 @@ final class ClientPortTls {
                 Collections.max(
                         Lists.transform(needed, each -> each.getNotBefore().toInstant())),
                 Collections.min(
-                        Lists.transform(needed, each -> each.getNotAfter().toInstant())));
+                        Lists.transform(needed, each -> each.getNotAfter().toInstant())),
+                names);
     }
 
     /**

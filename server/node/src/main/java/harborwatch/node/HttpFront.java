@@ -54,6 +54,7 @@ import harborwatch.node.config.NodeConfig;
 import harborwatch.node.gossip.Contact;
 import harborwatch.node.link.Address;
 import harborwatch.services.access.FoundingToken;
+import harborwatch.services.access.NodeAliases;
 import harborwatch.services.access.Tokens;
 import harborwatch.services.alerts.AlertBackup;
 import harborwatch.services.alerts.ListedCalls;
@@ -271,6 +272,7 @@ final class HttpFront implements AutoCloseable {
                         auditEvents,
                         cluster.controller(),
                         data.rules(),
+                        config.chart().isExercise(),
                         clock),
                 new PassageEndpoint(data.history(), data.names()),
                 sectors,
@@ -303,12 +305,14 @@ final class HttpFront implements AutoCloseable {
         List<String> tileOrigins = config.chart().tiles().stream()
                 .map(tiles -> tiles.replaceFirst("(//[^/]+)/.*", "$1"))
                 .toList();
+        var aliases = new NodeAliases(cluster.controller());
         var api = new ApiConfig(
                 address.host(),
                 address.port(),
                 tls.keys(),
                 () -> nodeUrls(false),
-                () -> nodeUrls(true),
+                () -> Stream.concat(nodeUrls(true).stream(), aliases.urls().stream())
+                        .toList(),
                 tileOrigins,
                 limits);
         ApiServer started = ApiServer.start(vertx, api, tokens, metrics, endpoints);
@@ -316,6 +320,9 @@ final class HttpFront implements AutoCloseable {
         vertx.setPeriodic(
                 ClientPortTls.REVIEW_EVERY_MS,
                 _ -> vertx.executeBlocking(tls::review).onSuccess(renewed -> renewed.ifPresent(started::useKeys)));
+        vertx.setPeriodic(ClientPortTls.REVIEW_EVERY_MS, _ -> {
+            var _ = aliases.announce(config.id(), config.self().url(), tls.names());
+        });
     }
 
     /** Those that need no client, such as sending to webhooks. */

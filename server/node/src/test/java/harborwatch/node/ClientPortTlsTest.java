@@ -78,6 +78,8 @@ final class ClientPortTlsTest {
         NodeConfig config = folder.config(1);
         assertThat(new ClientPortTls(config, vertx, InstantSource.system()).keys())
                 .isNotNull();
+        assertThat(new ClientPortTls(config, vertx, InstantSource.system()).names())
+                .contains("south");
 
         Files.writeString(key, Pem.of(config.credentials().key()));
         assertThatThrownBy(() -> new ClientPortTls(config, vertx, InstantSource.system()))

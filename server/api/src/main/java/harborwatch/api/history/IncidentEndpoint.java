@@ -77,6 +77,7 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     private final AuditStore auditEvents;
     private final Holds holds;
     private final Editions editions;
+    private final boolean isExercise;
     private final InstantSource clock;
     private final Permits bundles = new Permits(1);
 
@@ -88,7 +89,9 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
             AuditStore auditEvents,
             Registry registry,
             Editions editions,
+            boolean isExercise,
             InstantSource clock) {
+        this.isExercise = isExercise;
         this.history = history;
         this.alerts = alerts;
         this.old = old;
@@ -102,6 +105,11 @@ public final class IncidentEndpoint implements Endpoints, IncidentBundle.Source 
     @Override
     public void addTo(Routes routes) {
         routes.get("/v1/incident", Access.HISTORY, this::export);
+    }
+
+    @Override
+    public boolean isExercise() {
+        return isExercise;
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param port 0 for any free port
  * @param tls needed on any address but loopback
  * @param nodeUrls every node's address, as in {@code https://host:port}: the page may call them, and be served by them
- * @param removedUrls those of removed nodes. The page may not call them, but one that they served may still be open
+ * @param otherUrls those of removed nodes, and nodes' other names. The page may not call them, but may have come from one
  * @param tileOrigins the other origins from which the page may load map data
  */
 public record ApiConfig(
@@ -19,7 +19,7 @@ public record ApiConfig(
         int port,
         @Nullable KeyCertOptions tls,
         Supplier<List<String>> nodeUrls,
-        Supplier<List<String>> removedUrls,
+        Supplier<List<String>> otherUrls,
         List<String> tileOrigins,
         Limits limits) {
     /** For a cluster from which no node has been removed. */

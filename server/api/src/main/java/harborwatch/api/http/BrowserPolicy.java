@@ -31,7 +31,7 @@ final class BrowserPolicy {
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
         String origin = request.request().getHeader(HttpHeaders.ORIGIN);
         if (origin != null
-                && Stream.of(config.nodeUrls(), config.removedUrls())
+                && Stream.of(config.nodeUrls(), config.otherUrls())
                         .flatMap(BrowserPolicy::originsOf)
                         .anyMatch(origin::equals)) {
             // The console's view asks with credentials only to get connections of its own.

@@ -63,6 +63,20 @@ class IncidentBundleTest implements IncidentBundle.Source {
     private final List<AuditEvent> auditEvents = new ArrayList<>();
     private final List<Alert> open = new ArrayList<>();
     private long identity = Identity.NONE;
+    private boolean isExercise;
+
+    @Override
+    public boolean isExercise() {
+        return isExercise;
+    }
+
+    @Test
+    void onlyThatOfAnExerciseSaysThatItWasOne() throws IOException {
+        assertThat(linesOf("incident.json")).noneMatch(line -> line.contains("exercise"));
+
+        isExercise = true;
+        assertThat(linesOf("incident.json")).anyMatch(line -> line.matches(" *\"exercise\" : true,"));
+    }
 
     @Test
     void farAlertsDoNotCountTowardTheLimit() throws IOException {

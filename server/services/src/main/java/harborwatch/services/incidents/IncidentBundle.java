@@ -92,6 +92,11 @@ public final class IncidentBundle {
             return new OrderListing(OrderListing.OF_ZONES, List.of(), 0);
         }
 
+        /** Only a cluster knows. */
+        default boolean isExercise() {
+            return false;
+        }
+
         /** Only a cluster has any. */
         default Entered entered(Period span, Predicate<AuditEvent> isWanted) {
             return new Entered(List.of(), List.of(span), List.of(), _ -> Optional.empty());
@@ -114,6 +119,7 @@ public final class IncidentBundle {
      * @param holds they have kept what a gap at the start would else mean to have expired
      */
     public record About(
+            @Nullable Boolean exercise,
             List<Double> bbox,
             long from,
             long to,
@@ -246,6 +252,7 @@ public final class IncidentBundle {
             }
         });
         var about = new About(
+                source.isExercise() ? true : null,
                 Holds.edgesOf(extent.box()),
                 extent.period().from(),
                 extent.period().to(),
