@@ -60,8 +60,8 @@ test('a nameless track that has ended leads to the one that probably continues i
 });
 
 test('a note is still shown after a second new id', async () => {
-  const names = ['mmsi:240000976', 'mmsi:240000977', 'mmsi:240000978'];
-  await desk.keepReporting(...names.map((identity, n) => ({ lat: 43 + n / 100, lon: 23, identity })));
+  const names = ['mmsi:240000991', 'mmsi:240000992', 'mmsi:240000993'];
+  await desk.keepReporting(...names.map((identity, n) => ({ lat: 45 + n / 100, lon: 23, identity })));
   const [first, second, third] = await Promise.all(names.map((identity) => desk.trackOf(identity)));
   await desk.cluster.save(`/v1/tracks/${first}/notes`, JSON.stringify({ text: 'Boarded at dawn' }));
   const profile = await desk.profile();
@@ -73,7 +73,7 @@ test('a note is still shown after a second new id', async () => {
       await route.fulfill({ json: { ...(await desk.cluster.read<object>(`/v1/tracks/${id}`)), formerly } });
     });
 
-  const page = await desk.open(`at=43,23,12&track=${third}`, profile);
+  const page = await desk.open(`at=45,23,12&track=${third}`, profile);
 
   await soon(textOf(page, '.track-notes')).toMatch(/Boarded at dawn.*on the track before/);
 });
