@@ -1,7 +1,12 @@
 package harborwatch.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harborwatch.cli.UserError;
+import harborwatch.client.HarborClient;
+import harborwatch.client.Retries;
 import harborwatch.node.config.ClusterFolder;
+import harborwatch.simulator.scenario.Scenarios;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -26,12 +31,13 @@ import picocli.CommandLine.Option;
 final class PrecompileCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final int RECORDED = 1;
+    private static final int OBJECTS = 6_000;
     private static final List<String> LOAD = List.of(
             "check",
-            "--objects=6000",
+            "--objects=" + OBJECTS,
             "--rate=30000",
             "--format=json",
-            "--officers=10",
+            "--officers=30",
             "--no-score",
             "--scrutiny=nodes");
     private static final Duration CALM = Duration.ofSeconds(22);
@@ -80,6 +86,12 @@ final class PrecompileCommand implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
             cluster.startAll(node -> node == RECORDED ? recording : List.of());
             cluster.awaitReady();
+            byte[] zones = RehearsedZones.on(Scenarios.named("tessaly", OBJECTS))
+                    .geoJson()
+                    .getBytes(UTF_8);
+            try (HarborClient admin = cluster.connect()) {
+                var _ = Retries.patiently(() -> admin.post("/v1/zones", zones));
+            }
             List<String> load = NodeProcess.commandLine(List.of(), LOAD);
             load.add("--data=" + folder.path());
             Process sender = start(load, log);

@@ -1,12 +1,18 @@
 package harborwatch.cli.cluster;
 
+import harborwatch.alerts.rules.Rulebook.Edition;
 import harborwatch.history.ShardHistory;
 import harborwatch.model.CellMap;
 import harborwatch.model.Identity;
+import harborwatch.model.Names;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
 import harborwatch.node.Compilation;
+import harborwatch.picture.Picture;
+import harborwatch.picture.port.LocalShards;
+import harborwatch.picture.port.PictureContext;
 import harborwatch.simulator.Simulation;
+import harborwatch.simulator.scenario.Scenario;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.simulator.scenario.Storms;
 import harborwatch.stream.cluster.Directory;
@@ -14,12 +20,14 @@ import harborwatch.stream.cluster.Directory.Leader;
 import harborwatch.stream.cluster.SoleNodeDirectory;
 import harborwatch.stream.gateway.Router;
 import harborwatch.stream.log.ForgetfulStore;
+import harborwatch.stream.log.LogReader;
 import harborwatch.stream.log.ReplicatedLog;
 import harborwatch.stream.message.Message;
 import harborwatch.stream.message.MessageCodec;
 import harborwatch.stream.message.Network;
 import harborwatch.stream.shard.ShardConfig;
 import harborwatch.stream.shard.ShardContext;
+import harborwatch.stream.shard.ShardSnapshot;
 import harborwatch.stream.worker.ShardReplica;
 import harborwatch.tracking.pipeline.Tracker;
 import java.nio.ByteBuffer;
@@ -27,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -59,25 +68,43 @@ final class Rehearsal implements Network {
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Router router = new Router(NODE, directory, this, this::nanoTime, 0);
     private final RehearsedWires wires = new RehearsedWires();
+    private final RehearsedReaders readers = new RehearsedReaders();
+    private final Scenario scenario = Scenarios.named("tessaly", OBJECTS).withRate(OBSERVATIONS_PER_SECOND);
+    private final Picture picture;
     private long packets;
     private long nowMs = START_MS;
     private long epoch;
     private long lastIndex;
 
     private Rehearsal() {
-        var context = new ShardContext(this::nanoTime, () -> nowMs, this, directory, Tracker::new);
+        var rules = new Edition(RehearsedZones.on(scenario).rulebook(), 1);
+        var context =
+                new ShardContext(this::nanoTime, () -> nowMs, this, directory, Tracker::new).withRules(() -> rules);
+        picture = new Picture(
+                new PictureContext(
+                        new Replicas(),
+                        new SoleNodePeers(NODE),
+                        directory,
+                        router::barrier,
+                        Names.NONE,
+                        this::nanoTime,
+                        () -> nowMs),
+                events::add,
+                events::add);
         for (int shard = 0; shard < SHARDS; shard++) {
             var config = new ShardConfig(shard, cells, ShardConfig.DEFAULT_TICK_MS);
             var history = new ShardHistory(shard, new ForgetfulStore(), _ -> 0);
             replicas.add(new ShardReplica(config, new InstantLog(shard), context, commit -> {
                 history.onCommit(commit);
-                wires.publish(commit);
+                picture.onCommit(commit);
             }));
         }
     }
 
-    /** Returns the number of live tracks that it ended with. */
-    static int run(BooleanSupplier cutShort) {
+    /** What it ended with, or had sent by then. */
+    record Result(int liveTracks, long bytesToScreens, long bytesToStreams) {}
+
+    static Result run(BooleanSupplier cutShort) {
         if (!Compilation.isPrecompiled()) {
             return new Rehearsal().play(LENGTH_MS, cutShort);
         }
@@ -85,14 +112,11 @@ final class Rehearsal implements Network {
         return new Rehearsal().play(PRECOMPILED_LENGTH_MS, cutShort);
     }
 
-    private int play(long lengthMs, BooleanSupplier cutShort) {
+    private Result play(long lengthMs, BooleanSupplier cutShort) {
         // Code that first meets a flush in earnest is thrown away and compiled again, just when CPU is shortest.
         var storm = new Storms(lengthMs * 2 / 5, 90_000, 0.7, lengthMs / 20, lengthMs / 4, Storms.FlushOrder.BY_FEED);
-        var coast = new Simulation(
-                Scenarios.named("tessaly", OBJECTS)
-                        .withRate(OBSERVATIONS_PER_SECOND)
-                        .with(storm),
-                START_MS);
+        var coast = new Simulation(scenario.with(storm), START_MS);
+        readers.subscribe(picture, scenario);
         for (; nowMs < START_MS + lengthMs && !cutShort.getAsBoolean(); nowMs += STEP_MS) {
             if ((nowMs - START_MS) % (lengthMs / EPOCHS) == 0) {
                 epoch++;
@@ -103,6 +127,7 @@ final class Rehearsal implements Network {
                 callForHelpInAFlood();
             }
             router.poll();
+            picture.poll();
             do {
                 for (Runnable event; (event = events.poll()) != null; ) {
                     event.run();
@@ -110,9 +135,10 @@ final class Rehearsal implements Network {
                 replicas.forEach(ShardReplica::poll);
             } while (!events.isEmpty());
         }
-        return replicas.stream()
+        int liveTracks = replicas.stream()
                 .mapToInt(replica -> replica.report().liveTracks())
                 .sum();
+        return new Result(liveTracks, readers.bytesToScreens(), readers.bytesToStreams());
     }
 
     @Override
@@ -146,6 +172,19 @@ final class Rehearsal implements Network {
 
     private long nanoTime() {
         return TimeUnit.MILLISECONDS.toNanos(nowMs - START_MS);
+    }
+
+    private final class Replicas implements LocalShards {
+        @Override
+        public CompletableFuture<ShardSnapshot> snapshot(int shard) {
+            return CompletableFuture.completedFuture(replicas.get(shard).snapshot());
+        }
+
+        /** Its readers never fall behind. */
+        @Override
+        public CompletableFuture<List<LogReader.Entry>> read(int shard, long fromIndex, int maxBytes) {
+            return CompletableFuture.completedFuture(List.of());
+        }
     }
 
     private final class InstantLog implements ReplicatedLog {

@@ -6,7 +6,11 @@ import org.junit.jupiter.api.Test;
 
 final class RehearsalTest {
     @Test
-    void itsWorkersReallyTrackTheCoast() {
-        assertThat(Rehearsal.run(() -> false)).isBetween(3600, 4400);
+    void itsWorkersReallyTrackTheCoastAndItsReadersSeeIt() {
+        Rehearsal.Result result = Rehearsal.run(() -> false);
+
+        assertThat(result.liveTracks()).isBetween(3600, 4400);
+        assertThat(result.bytesToScreens()).isGreaterThan(5_000_000);
+        assertThat(result.bytesToStreams()).isGreaterThan(100_000_000);
     }
 }

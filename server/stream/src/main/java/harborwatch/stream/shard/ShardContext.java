@@ -63,6 +63,22 @@ public record ShardContext(
                 _ -> true);
     }
 
+    public ShardContext withRules(Supplier<Edition> others) {
+        return new ShardContext(
+                nanoTime,
+                time,
+                network,
+                directory,
+                trackers,
+                evidence,
+                publishingLagMs,
+                deliveryLagMs,
+                background,
+                keepers,
+                others,
+                mayDropAlert);
+    }
+
     public long monotonicMs() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong());
     }

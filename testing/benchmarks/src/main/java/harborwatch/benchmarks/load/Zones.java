@@ -2,10 +2,10 @@ package harborwatch.benchmarks.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harborwatch.benchmarks.zones.RandomZones;
 import harborwatch.client.HarborClient;
 import harborwatch.client.Retries;
 import harborwatch.model.Observations;
+import harborwatch.simulator.RandomZones;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -26,7 +26,7 @@ final class Zones {
                 Observations rows = Tape.play(tape.entries.get(random.nextInt(tape.entries.size())), id % coasts, 0);
                 int row = random.nextInt(rows.size());
                 String feature = RandomZones.near(rows.latE7[row], rows.lonE7[row], random);
-                features.add("{\"id\":\"zone-" + id + "\"," + feature.substring(1));
+                features.add(RandomZones.withId(id, feature));
             }
             var _ = Retries.patiently(
                     () -> client.post("/v1/zones", features.toString().getBytes(UTF_8)));

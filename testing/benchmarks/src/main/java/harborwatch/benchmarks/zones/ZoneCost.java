@@ -17,6 +17,7 @@ import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.services.Json;
 import harborwatch.services.zones.OrderJson;
+import harborwatch.simulator.RandomZones;
 import harborwatch.simulator.Simulation;
 import harborwatch.simulator.scenario.Scenarios;
 import harborwatch.tracking.Step;

@@ -1,4 +1,4 @@
-package harborwatch.benchmarks.zones;
+package harborwatch.simulator;
 
 import harborwatch.model.Degrees;
 import java.util.Locale;
@@ -11,6 +11,11 @@ public final class RandomZones {
     private static final double METRES_PER_DEGREE = 111_200;
 
     private RandomZones() {}
+
+    /** The feature, with the id {@code zone-NUMBER}. */
+    public static String withId(int number, String feature) {
+        return "{\"id\":\"zone-" + number + "\"," + feature.substring(1);
+    }
 
     /** A wavy ring of 100 m to 3 km, with 4 to 5,000 vertices, as a GeoJSON feature. Most have few, and the mean is about 400. */
     public static String near(int latE7, int lonE7, SplittableRandom random) {
