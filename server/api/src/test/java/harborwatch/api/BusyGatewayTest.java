@@ -12,6 +12,7 @@ import harborwatch.model.ObservationCodec;
 import harborwatch.model.ObservationFormat;
 import harborwatch.model.ObservationIds;
 import harborwatch.model.Observations;
+import harborwatch.model.Thinning;
 import harborwatch.stream.gateway.Outcome;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,10 +42,10 @@ class BusyGatewayTest {
     BusyGatewayTest() throws IOException {}
 
     @Test
-    void aRepeatIsConfirmedThoughTheLinesBesideItAreRefused() {
+    void aResentRepeatIsConfirmedThoughTheLinesBesideItAreRefused() {
         workersHaveSaved(2, 3);
 
-        assertThat(server.send(post(line("other", 2) + "\n" + line("r", 2) + line("r", 66)))
+        assertThat(server.send(resend(line("other", 2) + "\n" + line("r", 2) + line("r", 66)))
                         .body())
                 .isEqualTo("""
                         {"saved":1,"refused":[{"line":1,"reason":"overload","detail":"no time for it"},\
@@ -53,32 +54,54 @@ class BusyGatewayTest {
     }
 
     @Test
-    void aBinaryRepeatIsConfirmedToo() {
+    void theJavaClientsRepeatIsConfirmedToo() {
         workersHaveSaved(2, 3);
         var rows = new Observations();
         rows.add("r", 1, 1_799_100_903_120L, 0, 0);
         rows.add("r", 2, 1_799_100_903_120L, 0, 0);
 
-        assertThat(server.send(postBytes(PATH, ObservationFormat.BINARY_TYPE, out -> ObservationCodec.write(out, rows)))
+        assertThat(server.send(postBytes(PATH, ObservationFormat.BINARY_TYPE, out -> ObservationCodec.write(out, rows))
+                                .header(Thinning.HEADER, "?"))
                         .body())
                 .startsWith("{\"saved\":1,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
+    }
+
+    @Test
+    void aRefusalWaitsForNoWorker() {
+        server.savedAmong = _ -> new CompletableFuture<>();
+
+        HttpResponse<String> reply = server.send(post(line("r", 1)));
+
+        assertThat(reply.statusCode()).isEqualTo(429);
+        assertThat(reply.headers().firstValue("Retry-After")).contains("1");
+        assertThat(server.submitted).isEmpty();
+    }
+
+    @Test
+    void aReplyThatJudgesLinesNeverRefusesARepeat() {
+        workersHaveSaved(3, 4);
+
+        HttpResponse<String> reply = server.send(post(line("r", 1) + DISTRESS + line("r", 3)));
+
+        assertThat(reply.body()).startsWith("{\"saved\":2,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
+        assertThat(reply.headers().firstValue("Retry-After")).contains("1");
     }
 
     @Test
     void aBodyWithNoRepeatIsRefusedWhole() {
         workersHaveSaved(2, 3);
 
-        assertThat(server.send(post(line("r", 1))).statusCode()).isEqualTo(429);
+        assertThat(server.send(resend(line("r", 1))).statusCode()).isEqualTo(429);
         assertThat(server.submitted).isEmpty();
     }
 
     @Test
     void aLargeBodyThatCannotBeKeptIsRefusedOnlyIfItHasNoRepeat() {
         String body = IntStream.range(0, 1_000).mapToObj(seq -> line("r", seq)).collect(Collectors.joining());
-        assertThat(server.send(post(body)).statusCode()).isEqualTo(429);
+        assertThat(server.send(resend(body)).statusCode()).isEqualTo(429);
 
         workersHaveSaved(2, 3);
-        assertThat(server.send(post(body)).statusCode()).isEqualTo(503);
+        assertThat(server.send(resend(body)).statusCode()).isEqualTo(503);
     }
 
     @ParameterizedTest
@@ -175,6 +198,10 @@ class BusyGatewayTest {
         return server.request(path, ADMIN)
                 .header("Content-Type", type)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(ByteWriter.bytesOf(body)));
+    }
+
+    private HttpRequest.Builder resend(String body) {
+        return post(body).header(ObservationFormat.RESENT_HEADER, "1");
     }
 
     private HttpRequest.Builder post(String body) {

@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.api.http.Limits;
 import harborwatch.model.ObservationFormat;
-import harborwatch.model.Verdict;
 import harborwatch.stream.gateway.Outcome;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +71,7 @@ class FloodedGatewayTest {
 
     /** The workers answer none of the backlog, so its window stays full. */
     @Test
-    void liveReportsAreReadBesideABacklogOfWhichLittleIsAskedToComeAgain() throws Exception {
+    void liveReportsAreReadBesideABacklogThatIsAskedToWaitLongerAndLonger() throws Exception {
         try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
             var held = new CompletableFuture<Outcome>();
             server.workers = rows ->
@@ -91,40 +89,48 @@ class FloodedGatewayTest {
             while (first.size() < 100) {
                 first.add(refusals.take());
             }
-            assertThat(first).filteredOn(reply -> reply.statusCode() == 429).hasSizeBetween(1, 50);
+            assertThat(first).allMatch(reply -> reply.statusCode() == 429);
             assertThat(first)
-                    .filteredOn(reply -> reply.statusCode() != 429)
-                    .allMatch(reply ->
-                            reply.body().startsWith("{\"saved\":0,\"refused\":[{\"line\":1,\"reason\":\"overload\""));
+                    .map(reply -> Integer.parseInt(
+                            reply.headers().firstValue("Retry-After").orElseThrow()))
+                    .anyMatch(seconds -> seconds > 3);
         }
     }
 
-    /** The workers have room for it. On a busy machine the gateway may have forgotten by then, so it is tried until it has not. */
+    /** The workers answer none of the flood, so its window stays full. Its sensor is no newcomer once a body has been refused. */
     @Test
-    void whatMayHaveUsedUpItsTimeAtAnotherNodeIsRefusedAndNotAskedToComeAgain() throws Exception {
-        try (var server = new TestServer(TestServer.ROOMY)) {
-            var refusal = new Outcome(List.of(new Outcome.Refusal(0, Verdict.OVERLOAD, 0)));
-            server.workers = rows -> rows.sensor[0].equals("unanswered")
+    void whatASensorBringsFirstFromAnotherNodeIsReadWhileItsSendersFloodIsShed() throws Exception {
+        try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
+            server.workers = rows -> rows.sensor[0].equals("flood")
                     ? new CompletableFuture<>()
-                    : CompletableFuture.completedFuture(
-                            rows.sensor[0].equals("refused") ? refusal : new Outcome(List.of()));
-            HttpRequest.Builder old = server.post(PATH, ADMIN, dated(line("old", 1), TestServer.LINES_TIME - 4_500));
-            HttpResponse<String> reply = server.send(old);
-            assertThat(reply.body()).startsWith("{\"saved\":1,");
+                    : CompletableFuture.completedFuture(new Outcome(List.of()));
+            var isShedding = new CompletableFuture<Void>();
+            for (int body = 0; body < 20; body++) {
+                var _ = server.sendAsync(server.post(PATH, ADMIN, lines("flood", 0, 3_000)))
+                        .thenAccept(_ -> isShedding.complete(null));
+            }
+            isShedding.get();
 
-            while (reply.body().startsWith("{\"saved\":1,")) {
-                server.send(server.post(PATH, ADMIN, line("refused", 1)));
-                server.submitted.clear();
-                var unanswered = server.sendAsync(server.post(PATH, ADMIN, line("unanswered", 1)));
-                server.submitted.take();
-                unanswered.cancel(true);
-                reply = server.send(old);
+            assertThat(server.send(server.post(PATH, ADMIN, lines("moved", 0, 3_000)))
+                            .body())
+                    .startsWith("{\"saved\":3000,");
+        }
+    }
+
+    /** Its resend may well be refused, and would then be saved long after this attempt. */
+    @Test
+    void whatWasTakenInIsStillSavedWhenItsSenderHasGivenUp() throws Exception {
+        try (var server = new TestServer(TestServer.ROOMY)) {
+            var outcome = new CompletableFuture<Outcome>();
+            server.workers = _ -> outcome;
+            var reply = server.sendAsync(server.post(PATH, ADMIN, line("r", 1)));
+            server.submitted.take();
+            reply.cancel(true);
+            while (server.gauge("harborwatch_http_connections") > 0) {
+                Thread.sleep(10);
             }
 
-            assertThat(reply.body()).startsWith("{\"saved\":0,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
-            assertThat(reply.headers().firstValue("Retry-After")).isEmpty();
-            assertThat(server.send(server.post(PATH, ADMIN, line("live", 1))).body())
-                    .startsWith("{\"saved\":1,");
+            assertThat(outcome).isNotDone();
         }
     }
 

@@ -223,6 +223,7 @@ class IngestTest {
     @Test
     void refusesWhileItsMemoryIsTakenAndThenRecovers() throws InterruptedException {
         var held = new CompletableFuture<Outcome>();
+        server.isShardOut = true;
         server.workers = batch -> held;
         HttpRequest.Builder request = server.post(PATH, ADMIN, line("r", 1).repeat(10_000));
         var waiting = new CompletableFuture<?>[13];
@@ -249,6 +250,7 @@ class IngestTest {
 
     @Test
     void aNodeThatRefusesBodiesUnreadStillTakesDistressHoweverItIsSpelled() throws InterruptedException {
+        server.isShardOut = true;
         server.workers = batch -> batch.size() < 10
                 ? CompletableFuture.completedFuture(new Outcome(List.of()))
                 : new CompletableFuture<>();

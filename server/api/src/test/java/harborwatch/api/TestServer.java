@@ -54,6 +54,9 @@ public final class TestServer implements AutoCloseable {
     final FakeNode node;
     final int port;
     volatile boolean needsAreas;
+    /** Then what waits for the workers fills no window, but only memory. */
+    volatile boolean isShardOut;
+
     volatile long lastDeadline;
     volatile int lastAtSenderMs;
     volatile Function<Observations, CompletableFuture<Outcome>> workers =
@@ -78,11 +81,14 @@ public final class TestServer implements AutoCloseable {
     public TestServer(FakeNode node, String host, Limits limits, Endpoints... more) throws IOException {
         this.node = node;
         Tokens tokens = tokensOf(node);
-        IngestEndpoints.Workers recorded = (sender, batch, atSenderMs, _, _, deadline) -> {
+        IngestEndpoints.Workers recorded = (sender, batch, atSenderMs, _, _, deadline, onStranded) -> {
             lastAtSenderMs = atSenderMs;
             lastDeadline = deadline;
             senders.add(sender);
             CompletableFuture<Outcome> outcome = workers.apply(batch);
+            if (isShardOut) {
+                onStranded.accept(0);
+            }
             submitted.add(batch);
             return outcome;
         };
@@ -92,6 +98,7 @@ public final class TestServer implements AutoCloseable {
                         commands -> desk.submit(commands),
                         ids -> savedAmong.apply(ids),
                         () -> needsAreas,
+                        () -> 1,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         IngestEndpoints.Bearings.NONE,
                         limits,

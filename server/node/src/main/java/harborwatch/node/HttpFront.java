@@ -216,6 +216,7 @@ final class HttpFront implements AutoCloseable {
                         desk,
                         data.router()::savedAmong,
                         data.router()::needsAreas,
+                        ThisProcess.crowding(),
                         ledger,
                         bearings,
                         limits,

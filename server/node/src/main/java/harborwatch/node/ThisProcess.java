@@ -1,9 +1,12 @@
 package harborwatch.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import harborwatch.model.AwakeTime;
 import harborwatch.node.gossip.Starvation;
+import harborwatch.stream.gateway.Crowding;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
@@ -21,6 +24,12 @@ final class ThisProcess {
 
     static Starvation.Gauges gauges(LongSupplier workersWaitedMs) {
         return new Starvation.Gauges(Timers::monotonicMs, workersWaitedMs, ThisProcess::usedMs, ThisProcess::stretch);
+    }
+
+    static Crowding crowding() {
+        var thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("crowding").daemon().factory());
+        return new Crowding(ThisProcess::stretch, thread, AwakeTime.ofProcess()::nowMs);
     }
 
     /** Its CPU time, divided by its cores. */

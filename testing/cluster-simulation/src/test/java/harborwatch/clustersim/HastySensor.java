@@ -45,11 +45,13 @@ final class HastySensor {
         NodeProcess process = cluster.anyHost().process();
         if (process != null) {
             process.run(() -> {
-                var _ = process.router.submit(0, report, 0, 0, false, deadline).thenAccept(outcome -> {
-                    if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() == Verdict.EXPIRED)) {
-                        expired.add(report);
-                    }
-                });
+                var _ = process.router
+                        .submit(0, report, 0, 0, false, deadline, _ -> {})
+                        .thenAccept(outcome -> {
+                            if (outcome.refusals().stream().anyMatch(refusal -> refusal.verdict() == Verdict.EXPIRED)) {
+                                expired.add(report);
+                            }
+                        });
             });
         }
     }

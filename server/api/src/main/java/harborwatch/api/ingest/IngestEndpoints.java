@@ -1,6 +1,5 @@
 package harborwatch.api.ingest;
 
-import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -39,14 +38,19 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -64,6 +68,9 @@ public final class IngestEndpoints implements Endpoints {
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
+    /** Reading so little costs less than its request, and only its own shards need then be asked for its repeats. */
+    private static final int READ_FOR_AREAS_BYTES = 32 << 10;
+
     private static final String TURN = "turn";
     private static final String TURN_AT_MS = "turnAtMs";
 
@@ -83,6 +90,8 @@ public final class IngestEndpoints implements Endpoints {
 
     private final IngestMetrics metrics;
     private final Windows windows;
+    private final Newcomers newcomers = new Newcomers();
+    private final AtomicLong toldWorkersAtMs = new AtomicLong(Long.MIN_VALUE / 2);
     private final Map<Thread, SenderQueues> queuesByLoop = new ConcurrentHashMap<>();
     private final LoadingCache<Integer, DistressLane> distressBySender = CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofSeconds(2))
@@ -94,7 +103,13 @@ public final class IngestEndpoints implements Endpoints {
     /** See {@link harborwatch.stream.gateway.Router#submit}. */
     public interface Workers {
         CompletableFuture<Outcome> submit(
-                int sender, Observations batch, int atSenderMs, long waitedMs, boolean isResent, long deadline);
+                int sender,
+                Observations batch,
+                int atSenderMs,
+                long waitedMs,
+                boolean isResent,
+                long deadline,
+                DoubleConsumer onStranded);
     }
 
     /** What shows bearings to screens. */
@@ -104,12 +119,14 @@ public final class IngestEndpoints implements Endpoints {
         void onSaved(Observations bearings);
     }
 
-    /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}. */
+    /** {@code savedAmong} is {@link harborwatch.stream.gateway.Router#savedAmong}, and {@code crowding} a {@link
+     * harborwatch.stream.gateway.Crowding}. */
     public IngestEndpoints(
             Workers workers,
             AlertDesk desk,
             Function<ObservationIds, CompletableFuture<ObservationIds>> savedAmong,
             BooleanSupplier needsAreas,
+            DoubleSupplier crowding,
             SensorLedger sensors,
             Bearings bearings,
             Limits limits,
@@ -120,7 +137,7 @@ public final class IngestEndpoints implements Endpoints {
         this.clock = clock;
         this.savedAmong = savedAmong;
         this.needsAreas = needsAreas;
-        windows = new Windows(limits.firstWindowBytes(), AwakeTime.ofProcess()::nowMs);
+        windows = new Windows(limits.firstWindowBytes(), crowding, AwakeTime.ofProcess()::nowMs);
         this.sensors = sensors;
         this.bearings = bearings;
         budget = new MemoryBudget(limits.inFlightBytes(), limits.connections() / 2);
@@ -142,7 +159,9 @@ public final class IngestEndpoints implements Endpoints {
 
     private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
         Lane lane = laneOf(request, Params.takeBeginning(request));
-        queuesOf(request).add(lane.of(Senders.idOf(request)), bytes * weightOf(request), isOver, turn -> {
+        long sender = lane.of(Senders.idOf(request));
+        windows.notePatience(sender, asksForThinning(request));
+        queuesOf(request).add(sender, bytes * weightOf(request), isOver, turn -> {
             request.put(TURN, turn).put(TURN_AT_MS, windows.nowMs());
             request.addEndHandler(_ -> turn.release());
             if (turn.pass() != null) {
@@ -218,10 +237,8 @@ public final class IngestEndpoints implements Endpoints {
         /** The time that an upload takes is its sender's, and does not count as waiting. */
         private long arrivedAtMs;
 
-        /** Whether it is shed, and its sender has others shed too. */
-        private boolean isInFlood;
-        /** Whether its sender had just given up on others when its turn came. */
-        private boolean followsTimeouts;
+        /** The first sensor that it names, once that is known. */
+        private @Nullable String source;
 
         private @Nullable Body body;
         private @Nullable Skim firstSkim;
@@ -242,46 +259,35 @@ public final class IngestEndpoints implements Endpoints {
 
         void start() {
             request.addEndHandler(_ -> ended.complete(null));
+            windows.notePatience(lane.of(sender), asksForThinning(request));
             Turn hadInSocket = turnInSocket();
             CompletableFuture<Turn> turn = hadInSocket == null
                     ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(laneToWaitIn(), bodyBytes))
                     : CompletableFuture.completedFuture(hadInSocket);
             CompletableFuture<Verdicts> verdicts = turn.thenCompose(this::onTurn);
             long inSocketMs = hadInSocket == null ? 0 : hadInSocket.waitedMs();
-            var _ = ended.thenRun(() -> {
-                if (!verdicts.isDone()) {
-                    windows.onGivenUp(Lane.LIVE.of(sender), lane.of(sender));
-                }
-            });
             Future.fromCompletionStage(verdicts, eventLoop)
                     .andThen(_ -> memory.release())
                     .onSuccess(all -> reply(all, inSocketMs))
-                    .onFailure(this::fail);
+                    .onFailure(request::fail);
         }
 
-        /** What comes again in a flood then waits with the backlog, and not with live reports. */
-        private void fail(Throwable failure) {
-            if (isInFlood
-                    && Throwables.getRootCause(failure) instanceof ApiException refusal
-                    && refusal.status() == 429
-                    && !Replies.isOver(request)) {
-                request.response().putHeader(HttpHeaders.RETRY_AFTER, Integer.toString(Lane.OLD_AFTER_S));
-            }
-            request.fail(failure);
-        }
-
-        /** Slow uploads can fill a window with no load on the workers. So one that found no room asks again, now that it has come. */
+        /** A slow upload asks again, now that it has come. It has lost its place, or found none only because others like it had them. */
         private @Nullable Turn turnInSocket() {
             Turn turn = request.get(TURN);
-            boolean isOutdated = turn != null
-                    && turn.pass() == null
-                    && windows.nowMs() - request.<Long>get(TURN_AT_MS) > Windows.DEADLINE_MS;
+            if (turn == null) {
+                return null;
+            }
+            Windows.Pass pass = turn.pass();
+            boolean isOutdated = pass == null
+                    ? windows.nowMs() - request.<Long>get(TURN_AT_MS) > Windows.FLOOD_ENDS_AFTER_MS
+                    : pass.hasLapsed();
             return isOutdated ? null : turn;
         }
 
         /** Only a body that would have to wait is searched for distress. */
         private Lane laneToWaitIn() {
-            return queuesOf(request).isOpen(lane.of(sender)) || skim().maybeDistress().length == 0
+            return queuesOf(request).isOpen(lane.of(sender)) || skim(false).maybeDistress().length == 0
                     ? lane
                     : Lane.DISTRESS;
         }
@@ -296,26 +302,28 @@ public final class IngestEndpoints implements Endpoints {
         private CompletableFuture<Verdicts> onTurn(Turn turn) {
             arrivedAtMs = windows.nowMs() - turn.waitedMs();
             Windows.Pass pass = turn.pass();
-            followsTimeouts = windows.isResending(Lane.LIVE.of(sender));
-            boolean mayBeOverdue = followsTimeouts && lane != Lane.LIVE && !isResent(request);
-            boolean givesWay = mayBeOverdue || (lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender)));
+            boolean givesWay = lane == Lane.BACKLOG && windows.isFlooding(Lane.LIVE.of(sender));
             if (pass != null && !givesWay && !ended.isDone() && !memory.isOverBudget()) {
-                return submit(
-                        pass.renew((long) bodyBytes * weightOf(request)),
-                        () -> takeBody().read());
+                return submitWhole(pass.renew((long) bodyBytes * weightOf(request)));
             }
             turn.release();
-            isInFlood = givesWay || windows.isFlooding(lane.of(sender));
-            return shed(turn.waitedMs() <= Windows.DEADLINE_MS && !mayBeOverdue);
+            return shed();
         }
 
-        private CompletableFuture<Verdicts> submit(Windows.Pass pass, Supplier<Submission> reading) {
+        private CompletableFuture<Verdicts> submitWhole(Windows.Pass pass) {
+            return submit(pass, () -> takeBody().read(), true);
+        }
+
+        /** It goes on if the sender gives up, whose resend may well be refused, and saved only much later. */
+        private CompletableFuture<Verdicts> submit(Windows.Pass pass, Supplier<Submission> reading, boolean isWhole) {
             return CompletableFuture.completedFuture(null)
                     .thenApply(_ -> reading.get())
-                    .thenCompose(lines -> submit(lines).thenApply(verdicts -> {
+                    .thenCompose(lines -> submit(lines, pass::onStranded).thenApply(verdicts -> {
                         double served = verdicts.servedShare();
                         pass.onAnswer(served);
-                        usualBySender.getUnchecked(sender).onAnswered(lines.batch(), served < 1, windows.nowMs());
+                        if (isWhole) {
+                            usualBySender.getUnchecked(sender).onAnswered(lines.batch(), served < 1, windows.nowMs());
+                        }
                         return verdicts;
                     }))
                     .whenComplete((_, failure) -> {
@@ -325,18 +333,52 @@ public final class IngestEndpoints implements Endpoints {
                     });
         }
 
-        /** Reads only the distress and the sensors' usual rates, at once, and then the repeats. The other lines are refused. */
-        private CompletableFuture<Verdicts> shed(boolean isTimely) {
+        /** Refuses the body at a glance, unless it may hold distress, sensors that keep their usual rate, or repeats that matter. */
+        private CompletableFuture<Verdicts> shed() {
+            Skim glance = skim(false);
+            if (isFromNewcomer(glance.firstSensor()) && hasRoomAsNewcomer()) {
+                return submitWhole(windows.take(Lane.NEWCOMERS.of(sender), (long) bodyBytes * weightOf(request)));
+            }
             // What waits for no work must not keep the next bodies from being read.
             memory.add(-bodyBytes);
-            Skim skim = skim();
+            Set<String> usual = usualSensors(glance);
+            if (glance.maybeDistress().length > 0
+                    || !usual.isEmpty()
+                    || isResent(request)
+                    || asksForThinning(request)) {
+                return sift(usual);
+            }
+            tellWorkers();
+            throw refusal();
+        }
+
+        /** The first call notes the sensor, whether or not the body is shed. */
+        private boolean isFromNewcomer(@Nullable String firstSensor) {
+            if (source != null || firstSensor == null) {
+                return false;
+            }
+            source = firstSensor;
+            return newcomers.hear(firstSensor, windows.nowMs());
+        }
+
+        /** A newcomer has given up once, and will wait longer now. The Java client says for itself what it resends. */
+        private boolean hasRoomAsNewcomer() {
+            windows.notePatience(Lane.NEWCOMERS.of(sender), true);
+            return !asksForThinning(request)
+                    && !ended.isDone()
+                    && !memory.isOverBudget()
+                    && windows.hasRoom(Lane.NEWCOMERS.of(sender));
+        }
+
+        /** Reads the distress and these sensors' lines at once, and then the repeats. The other lines are refused. */
+        private CompletableFuture<Verdicts> sift(Set<String> usual) {
+            Skim skim = skimForRepeats();
             takeBody();
             CompletableFuture<Verdicts> distress = submitDistress(skim);
             if (ended.isDone()) {
                 throw new CancellationException("the sender has gone");
             }
-            CompletableFuture<Verdicts> first =
-                    distress.thenCombine(submitLines(skim, isTimely ? usualLines(skim) : new int[0]), Verdicts::plus);
+            CompletableFuture<Verdicts> first = distress.thenCombine(submitUsual(skim, usual), Verdicts::plus);
             MemoryBudget.Claim kept = skimmed.claim(sender, bodyBytes);
             if (bodyBytes > SMALL_BODY_BYTES && kept.isOverBudget()) {
                 kept.release();
@@ -347,10 +389,8 @@ public final class IngestEndpoints implements Endpoints {
                     .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
                     .thenCombine(first, (repeated, urgent) -> {
-                        if (!skim.hasTaken() && mayComeAgain()) {
-                            throw new ApiException(
-                                    429,
-                                    "this node is receiving more than it can publish in time; none of these is saved");
+                        if (!skim.hasTaken()) {
+                            throw refusal();
                         }
                         return new Verdicts(0, skim.refuseTheRest(), Map.of())
                                 .plus(urgent)
@@ -358,19 +398,38 @@ public final class IngestEndpoints implements Endpoints {
                     });
         }
 
-        /**
-         * A 429 asks for the body again, which takes the time that the shortage leaves, and saves it late if it was in doubt. The
-         * Java client decides that for itself, and is spared a long reply.
-         */
-        private boolean mayComeAgain() {
-            return isResent(request)
-                    || asksForThinning(request)
-                    || (!followsTimeouts && windows.mayComeAgain(lane.of(sender), bodyBytes));
+        /** Workers know from questions for repeats that reports are being shed. Nobody waits for the answer to this one. */
+        private void tellWorkers() {
+            long toldAtMs = toldWorkersAtMs.get();
+            long nowMs = windows.nowMs();
+            if (nowMs - toldAtMs >= Windows.TELL_WORKERS_EVERY_MS && toldWorkersAtMs.compareAndSet(toldAtMs, nowMs)) {
+                var _ = savedAmong.apply(skim(needsAreas.getAsBoolean()).idsLeft());
+            }
         }
 
-        private Skim skim() {
-            if (firstSkim == null) {
-                firstSkim = Objects.requireNonNull(body).skim(needsAreas.getAsBoolean());
+        private ApiException refusal() {
+            putOff(1);
+            return new ApiException(
+                    429, "this node is receiving more than it can publish in time; this attempt saved nothing");
+        }
+
+        private void putOff(double refusedShare) {
+            int seconds = windows.putOff(
+                    lane.of(sender),
+                    Math.round(refusedShare * bodyBytes * weightOf(request)),
+                    Objects.hashCode(source));
+            if (!Replies.isOver(request)) {
+                request.response().putHeader(HttpHeaders.RETRY_AFTER, Integer.toString(seconds));
+            }
+        }
+
+        private Skim skimForRepeats() {
+            return skim(needsAreas.getAsBoolean() || bodyBytes <= READ_FOR_AREAS_BYTES);
+        }
+
+        private Skim skim(boolean withAreas) {
+            if (firstSkim == null || (withAreas && !firstSkim.hasAreas())) {
+                firstSkim = Objects.requireNonNull(body).skim(withAreas);
             }
             return firstSkim;
         }
@@ -395,14 +454,31 @@ public final class IngestEndpoints implements Endpoints {
                 distress.keepOnly(row -> allowance.passes(distress.batch(), row, nowMs));
             }
             distress.lines().forEach(skim::take);
-            return submit(distress);
+            return submit(distress, _ -> {});
         }
 
-        private int[] usualLines(Skim skim) {
+        private Set<String> usualSensors(Skim skim) {
             UsualRates rates = usualBySender.getUnchecked(sender);
             long nowMs = windows.nowMs();
             rates.onShed(nowMs);
-            return memory.isFarOverBudget() ? new int[0] : skim.runs((sensor, rows) -> rates.take(sensor, rows, nowMs));
+            boolean hasRoom = !memory.isFarOverBudget() && windows.hasRoom(Lane.USUAL.of(sender));
+            var usual = new HashSet<String>();
+            skim.linesBySensor().forEach((String sensor, Integer lines) -> {
+                if (rates.take(sensor, lines, nowMs) && hasRoom) {
+                    usual.add(sensor);
+                }
+            });
+            return usual;
+        }
+
+        private CompletableFuture<Verdicts> submitUsual(Skim skim, Set<String> sensors) {
+            int[] lines = skim.linesOf(sensors);
+            if (lines.length == 0) {
+                return CompletableFuture.completedFuture(Verdicts.NONE);
+            }
+            Arrays.stream(lines).forEach(skim::take);
+            long bytes = (long) bodyBytes * weightOf(request) * lines.length / skim.size();
+            return submit(windows.take(Lane.USUAL.of(sender), bytes), () -> skim.read(lines), false);
         }
 
         private CompletableFuture<Verdicts> submitLines(Skim skim, int[] lines) {
@@ -410,7 +486,7 @@ public final class IngestEndpoints implements Endpoints {
                 return CompletableFuture.completedFuture(Verdicts.NONE);
             }
             Arrays.stream(lines).forEach(skim::take);
-            return submit(skim.read(lines));
+            return submit(skim.read(lines), _ -> {});
         }
 
         private CompletableFuture<Verdicts> submitRepeats(Skim skim, int[] lines) {
@@ -424,11 +500,11 @@ public final class IngestEndpoints implements Endpoints {
                             turn.release();
                             throw Skim.noTime();
                         }
-                        return submit(turn.pass(), () -> skim.read(lines));
+                        return submit(turn.pass(), () -> skim.read(lines), false);
                     });
         }
 
-        private CompletableFuture<Verdicts> submit(Submission lines) {
+        private CompletableFuture<Verdicts> submit(Submission lines, DoubleConsumer onStranded) {
             if (lines.batch().size() > 0) {
                 memory.add((long) lines.batch().size() * BYTES_PER_ROW);
                 Routes.checkAgain(request);
@@ -438,14 +514,9 @@ public final class IngestEndpoints implements Endpoints {
             if (batch.size() == 0) {
                 return CompletableFuture.completedFuture(account(lines, new Outcome(List.of())));
             }
+            var _ = isFromNewcomer(batch.sensor[0]);
             CompletableFuture<Outcome> outcome = workers.submit(
-                    sender, batch, atSenderMs, windows.nowMs() - arrivedAtMs, isResent(request), deadline);
-            var _ = ended.thenRun(() -> {
-                if (!outcome.isDone()
-                        && IntStream.range(0, batch.size()).noneMatch(row -> DistressLane.isDistress(batch, row))) {
-                    outcome.cancel(false);
-                }
-            });
+                    sender, batch, atSenderMs, windows.nowMs() - arrivedAtMs, isResent(request), deadline, onStranded);
             return outcome.thenComposeAsync(
                     answer -> {
                         Verdicts verdicts = account(lines, answer);
@@ -472,6 +543,9 @@ public final class IngestEndpoints implements Endpoints {
                     verdicts, inSocketMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedAtNanos));
             if (!verdicts.thinningByShard().isEmpty() && asksForThinning(request) && !Replies.isOver(request)) {
                 request.response().putHeader(Thinning.HEADER, Thinning.toHeader(verdicts.thinningByShard()));
+            }
+            if (verdicts.servedShare() < 1) {
+                putOff(1 - verdicts.servedShare());
             }
             Replies.bytes(request, "application/json", verdicts.toReply(unknown));
         }

@@ -77,10 +77,11 @@ public final class IngestRehearsal {
         var metrics = new PrometheusRegistry();
         var outcome = new Outcome(List.of(new Outcome.Refusal(0, Verdict.OVERLOAD, 0)));
         var ingest = new IngestEndpoints(
-                (_, _, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
+                (_, _, _, _, _, _, _) -> CompletableFuture.completedFuture(outcome),
                 _ -> CompletableFuture.completedFuture(List.of()),
                 _ -> CompletableFuture.completedFuture(new ObservationIds()),
                 () -> false,
+                () -> 1,
                 new SensorLedger(limits.sensors(), InstantSource.system()),
                 IngestEndpoints.Bearings.NONE,
                 limits,

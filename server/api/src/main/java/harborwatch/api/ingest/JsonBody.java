@@ -14,8 +14,6 @@ import java.util.List;
 final class JsonBody implements Body, ObservationLines.Listener {
     private static final int SHORT_LINE_BYTES = 60;
     private static final int LONG_LINE_BYTES = 240;
-    /** Reading so little costs less than its request, and only its own shards need then be asked for its repeats. */
-    private static final int SMALL_BYTES = 32 << 10;
 
     private final byte[] bytes;
     private final Observations batch = new Observations(0);
@@ -49,7 +47,7 @@ final class JsonBody implements Body, ObservationLines.Listener {
 
     @Override
     public Skim skim(boolean needsAreas) {
-        if (needsAreas || bytes.length <= SMALL_BYTES) {
+        if (needsAreas) {
             return Skim.of(read());
         }
         var skim = new Skim(chosen -> new JsonBody(bytes, unknown).read(chosen));

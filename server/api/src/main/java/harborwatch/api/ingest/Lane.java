@@ -11,11 +11,15 @@ enum Lane {
     BACKLOG,
     /** Refusing these would settle nothing. */
     REPEATS,
+    /** What is taken out of shed bodies: see {@link UsualRates}. */
+    USUAL,
+    /** See {@link Newcomers}. */
+    NEWCOMERS,
     DISTRESS;
 
     // Between these, a body is most likely resent after a timeout.
     private static final long LIVE_FOR_MS = 1_400;
-    static final int OLD_AFTER_S = 3;
+    private static final long OLD_AFTER_MS = 3_000;
 
     private static final int GLANCED_BYTES = 160;
     private static final String TIME = "\"time\"";
@@ -31,11 +35,11 @@ enum Lane {
         }
         Long time = at + TIME_DIGITS > text.length() ? null : Longs.tryParse(text.substring(at, at + TIME_DIGITS));
         long ageMs = time == null || time < 0 ? 0 : nowMs - time;
-        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < 1_000 * OLD_AFTER_S ? REPEATS : BACKLOG;
+        return ageMs <= LIVE_FOR_MS ? LIVE : ageMs < OLD_AFTER_MS ? REPEATS : BACKLOG;
     }
 
     @SuppressWarnings("EnumOrdinal") // It only tells them apart.
     long of(int sender) {
-        return (long) sender << 2 | ordinal();
+        return (long) sender << 3 | ordinal();
     }
 }

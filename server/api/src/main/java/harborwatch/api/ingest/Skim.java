@@ -9,11 +9,13 @@ import harborwatch.model.Verdict;
 import harborwatch.services.ApiException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -90,11 +92,30 @@ final class Skim {
         return maybeDistress.toIntArray();
     }
 
-    /** Of the lines that are left, each run of one sensor for which the test, given its name and length, is true. */
-    int[] runs(BiPredicate<String, Integer> isChosen) {
+    @Nullable
+    String firstSensor() {
+        return runs.isEmpty() ? null : runs.getFirst().sensor;
+    }
+
+    boolean hasAreas() {
+        return !ids.areas().isEmpty();
+    }
+
+    Object2IntMap<String> linesBySensor() {
+        var lines = new Object2IntOpenHashMap<String>(4);
+        for (Run run : runs) {
+            if (run.sensor != null) {
+                lines.addTo(run.sensor, run.lines);
+            }
+        }
+        return lines;
+    }
+
+    /** Of the lines that are left. */
+    int[] linesOf(Set<String> sensors) {
         var chosen = new IntArrayList();
         for (Run run : runsLeft()) {
-            if (run.sensor != null && isChosen.test(run.sensor, run.lines)) {
+            if (run.sensor != null && sensors.contains(run.sensor)) {
                 for (int line = run.firstLine; line < run.endLine(); line++) {
                     chosen.add(line);
                 }

@@ -210,6 +210,10 @@ public final class Intake {
     /** Whether the queue is unlikely to pass by itself. A backlog may well, and a new worker's pace tells little, so they get more time. */
     private boolean isFlooded(long nowMs) {
         double waitMs = (double) queues.longestWaitMs(nowMs);
+        // Gateways that shed keep the queue from growing.
+        if (isShed(nowMs) && pace.isWarm() && (isBehind() || (backloggedMs > 0 && waitMs > SHED_FOR_MS))) {
+            return true;
+        }
         double workMs = queues.wantedRows / pace.capacity();
         // By how much more work has come than the worker's best pace could have done meanwhile.
         double excessMs = queues.wantedRows / pace.bestCapacity() - waitMs;

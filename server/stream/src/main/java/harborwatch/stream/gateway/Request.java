@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 
 /** One caller's wait for all the parts that its batch was split into. */
 final class Request {
@@ -28,6 +29,11 @@ final class Request {
 
     /** Whether the outcome of any attempt has been unknown. */
     volatile boolean wasInDoubt;
+
+    /** See {@link Router#submit}. */
+    DoubleConsumer onStranded = _ -> {};
+
+    int rows;
 
     private final List<Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Thinning> thinning = new HashMap<>(0);
@@ -66,6 +72,18 @@ final class Request {
             refusals.sort(Comparator.comparingInt(Refusal::row));
         }
         result.complete(new Result(new Outcome(refusals, thinning), answer));
+    }
+
+    /** These of its parts wait for shards that are out. */
+    void noteStranded(List<Part> parts) {
+        int unserved = parts.stream().mapToInt(part -> part.leaves().length).sum();
+        synchronized (this) {
+            if (parts.size() < openParts || rows == 0) {
+                return;
+            }
+            unserved += refusals.size();
+        }
+        onStranded.accept(1 - (double) unserved / rows);
     }
 
     void fail(String reason) {

@@ -21,6 +21,7 @@ import harborwatch.stream.message.Network;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -64,6 +66,7 @@ public final class Router {
     private final Enquiries enquiries;
     private final RepeatFinder repeats;
     private final Shedding shedding;
+    private final Outages outages = new Outages();
     /** In order, so that a new worker is sent the oldest first. */
     private final Map<Long, Attempt> attempts = new ConcurrentSkipListMap<>();
 
@@ -95,21 +98,28 @@ public final class Router {
 
     /** For a batch that has only just come. */
     public CompletableFuture<Outcome> submit(int sender, Observations batch) {
-        return submit(sender, batch, 0, 0, false, NO_DEADLINE);
+        return submit(sender, batch, 0, 0, false, NO_DEADLINE, _ -> {});
     }
 
     /**
-     * Saves a batch of valid observations, which the caller must not change afterwards. Once the result is cancelled, no more
-     * attempts are made.
+     * Saves a batch of valid observations, which the caller must not change afterwards.
      *
      * @param sender the same on every node for one sender: see {@link Submit}
      * @param atSenderMs see {@link Submit}
      * @param waitedMs since the batch reached this node's socket
      * @param isResent see {@link Submit}
      * @param deadline see {@link Submit}
+     * @param onStranded told the share of the rows that were saved, perhaps many times, once all that are left wait for shards that
+     *     are {@link Outages out}
      */
     public CompletableFuture<Outcome> submit(
-            int sender, Observations batch, int atSenderMs, long waitedMs, boolean isResent, long deadline) {
+            int sender,
+            Observations batch,
+            int atSenderMs,
+            long waitedMs,
+            boolean isResent,
+            long deadline,
+            DoubleConsumer onStranded) {
         if (batch.size() == 0) {
             return CompletableFuture.completedFuture(new Outcome(List.of()));
         }
@@ -126,11 +136,11 @@ public final class Router {
                 nowMs() - waitedMs,
                 nowMs() + PATIENCE_MS,
                 new ObservationIds());
+        request.rows = batch.size();
+        request.onStranded = onStranded;
         var whole = new Part(request, Part.NO_SHARD, batch, leaves, rows, Part.NO_DOUBT);
         start(request, whole.split(directory.cells().ownersOf(leaves)));
-        CompletableFuture<Outcome> outcome = request.result.thenApply(Request.Result::outcome);
-        var _ = outcome.whenComplete((_, _) -> request.result.cancel(false));
-        return outcome;
+        return request.result.thenApply(Request.Result::outcome);
     }
 
     /** The sequence of a commit that was appended after this call, and so covers all that any client has seen. */
@@ -173,7 +183,10 @@ public final class Router {
         switch (reply) {
             case Told told -> enquiries.receive(told);
             case Answered answered ->
-                end(reply, attempt -> settle(attempt.part().answeredIn(attempt.epoch()), answered));
+                end(reply, attempt -> {
+                    outages.onAnswer(attempt.part().shard(), nowMs());
+                    settle(attempt.part().answeredIn(attempt.epoch()), answered);
+                });
             case Dropped dropped ->
                 end(
                         reply,
@@ -193,8 +206,12 @@ public final class Router {
     /** Moves attempts on to newer workers, asks after slow ones, and gives up on the oldest. */
     public void poll() {
         long now = nowMs();
+        var stranded = new LinkedHashMap<Request, List<Part>>();
         attempts.forEach((id, attempt) -> {
             Part part = attempt.part();
+            if (outages.isOut(part.shard(), now)) {
+                stranded.computeIfAbsent(part.request(), _ -> new ArrayList<>()).add(part);
+            }
             boolean due = now >= part.request().givenUpAtMs
                     || (!attempt.sent() && now - attempt.sinceMs() >= retryAfterMs(part, now))
                     || directory.leader(part.shard()).epoch() > attempt.epoch();
@@ -204,6 +221,7 @@ public final class Router {
                 askForPoll(attempt);
             }
         });
+        stranded.forEach(Request::noteStranded);
         if (now >= inquireAtMs && !attempts.isEmpty()) {
             inquireAtMs = now + INQUIRE_EVERY_MS;
             inquire(now);
@@ -287,6 +305,7 @@ public final class Router {
     }
 
     private void track(long id, Attempt attempt) {
+        outages.onAsked(attempt.part().shard(), attempt.sinceMs());
         attempts.put(id, attempt);
         askForPoll(attempt);
     }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The bodies that wait for one event loop, in a queue for each sender. Large ones lie in their sockets meanwhile, where they cost
  * nothing. The loop begins only so many bytes in each round, and shares them equally, so that it always has time for its streams.
  *
- * <p>A body is read if its sender's {@link Windows window} has room for it by the deadline, and else it is shed. As in CoDel, a burst
- * may wait, and longer if no more comes. But once a body has been shed, the next ones do not.
+ * <p>A body is read if the {@link Windows window} has room for it within a second, or a fifth of that on crowded cores, and else it
+ * is shed. As in CoDel, a burst may wait. But once a body has been shed, the next ones do not.
  * None is dropped, since any may hold distress. For that loop's thread.
  */
 public final class SenderQueues {
@@ -25,8 +25,8 @@ public final class SenderQueues {
     private static final long BYTES_A_REQUEST = 8 << 10;
 
     private static final long LOOK_FOR_ROOM_MS = 5;
-    /** A burst that has ended holds nobody up, so it may use most of the 3 s that are promised. */
-    private static final long LONGEST_BURST_MS = 2_500;
+    /** So a refusal comes within a second. */
+    private static final long LONGEST_WAIT_MS = 900;
 
     /**
      * Behind an overdue body the newest go first, but one in so many is still the oldest. With more, a loop that is behind would
@@ -121,11 +121,12 @@ public final class SenderQueues {
     }
 
     private boolean isBehind(Queue queue) {
-        long waitMs = waitOf(queue.bodies.getFirst());
-        return waitMs > Windows.DEADLINE_MS
-                && (waitMs - waitOf(queue.bodies.getLast()) > Windows.DEADLINE_MS
-                        || waitMs > LONGEST_BURST_MS
-                        || windows.isFlooding(queue.sender));
+        return isOverdue(queue.sender, queue.bodies.getFirst());
+    }
+
+    private boolean isOverdue(long sender, Waiting body) {
+        long waitMs = waitOf(body);
+        return waitMs > LOOK_FOR_ROOM_MS && (double) waitMs > LONGEST_WAIT_MS * windows.scaleOf(sender);
     }
 
     private void beginNext(Queue queue) {
@@ -144,7 +145,7 @@ public final class SenderQueues {
         // A loop that is behind catches up by shedding. It still reads one body at a time.
         // A body that found room is read even if another loop has taken that since.
         boolean isRead = isBehind
-                ? waitOf(body) <= Windows.DEADLINE_MS && windows.isEmpty(queue.sender)
+                ? !isOverdue(queue.sender, body) && windows.isEmpty(queue.sender)
                 : windows.hasRoom(queue.sender) || !windows.isFlooding(queue.sender);
         if (!isRead) {
             windows.onShed(queue.sender);

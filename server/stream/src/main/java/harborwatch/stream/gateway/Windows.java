@@ -1,41 +1,57 @@
 package harborwatch.stream.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Says how much a gateway may read and hand to the workers. As in TCP, each sender has a window of bytes: its share of a fixed
- * part, and as much as the workers have lately served for it. So the gateway follows what they decide, and needs to know nothing of
- * why. A body fills the window until it is served, or else until the {@link #DEADLINE_MS deadline}. It follows that
+ * Says how much a gateway may have with the workers. As in TCP, it has a window of bytes, and a body keeps its place there until it
+ * is answered. The window holds a fixed part, and what the workers have lately served in so much time, which is therefore how long a
+ * body waits for them. That time depends on the node's {@link Crowding}:
  *
  * <ul>
- *   <li>a sender that is served promptly can multiply its rate with each round trip;
- *   <li>of a flood, little more is read than twice what is saved, from its first moment;
- *   <li>a shard that gives no answer does not slow a steady sender's reports for the others.
+ *   <li>With cores to spare it is long. A takeover or a burst then loses nothing, and one slow worker refuses for itself.
+ *   <li>Without, it is short, since no worker could refuse before the sender has given up.
  * </ul>
  *
- * <p>Thread-safe. See journal/one-queue-one-deadline.md.
+ * <p>Each sender may fill an equal share of the window, and what the others leave. Thread-safe. See journal/refusing-at-the-gate.md.
  */
 public final class Windows {
-    /** No body waits longer to be read, none holds its place in a window longer, and a flood is over when none was shed for so long. */
-    public static final long DEADLINE_MS = 600;
+    /** A flood is over when none of it was shed for so long. */
+    public static final long FLOOD_ENDS_AFTER_MS = 600;
 
-    /** A slower upload is no load on the workers yet, and leaves the window until it has come, unless its sender floods. */
-    private static final long QUICK_UPLOAD_MS = 50;
+    /** So often a gateway that sheds asks the workers for repeats, which is how they know of it. */
+    public static final long TELL_WORKERS_EVERY_MS = 200;
 
     private static final double MEMORY_MS = 1_000;
+    /** With cores to spare, the window holds what is served in so long. */
+    private static final double LONGEST_QUEUE_MS = 2_000;
+    /** Up to this, crowding is the scheduler's noise. */
+    private static final double HARMLESS_CROWDING = 1.3;
+    /** How far the window shrinks on crowded cores. */
+    private static final double LEAST_SCALE = 0.2;
+    /** What workers refuse keeps its place for between this part of the queue's time and all of it, so not much is read in vain. */
+    private static final double LEAST_REFUSED_HOLD = 0.3;
+
+    /** A slower upload is no load on the workers yet. It gives up its place, and asks again when it has come. */
+    private static final long QUICK_UPLOAD_MS = 50;
+    /** If refusals take from this to twice as long, a flood loses the fixed part. */
+    private static final long SLOW_ANSWER_MS = 600;
     /** A slower answer leaves too little of the 3 s for publishing, so it opens no window. */
     private static final long SLOWEST_ANSWER_MS = 2_000;
 
-    /** What a sender has given up on comes again within this time, at any node. */
-    private static final long RESENT_WITHIN_MS = 2_000;
+    private static final double REFUSED_MEMORY_MS = 3_000;
+    /** The mean wait that is asked of a sender of whom as much is refused as the node serves. */
+    private static final double RETRY_AFTER_S = 2;
 
-    private static final long FEW_BYTES = 256 << 10;
+    private static final int LONGEST_MEAN_RETRY_AFTER_S = 20;
+    private static final long SAME_JITTER_MS = 8_000;
     private static final long FORGET_AFTER_MS = 30_000;
 
     private static final class Window {
@@ -45,20 +61,20 @@ public final class Windows {
         /** Of what was lately answered, how much more was refused than served. */
         double refusedOverServed;
 
-        final SequencedSet<Pass> unanswered = new LinkedHashSet<>();
-        long lastDelayMs;
+        boolean isPatient;
+        /** How long the last answer took, if it refused most of its body, and else 0. */
+        long refusedInMs;
+
         long answeredAtMs;
         long floodedAtMs = Long.MIN_VALUE / 2;
         long usedAtMs;
-        /** Of the shed bodies that were asked to come again. It fades. */
-        double invitedBytes;
+        /** What the sender was asked to send again. It fades. */
+        double putOffBytes;
 
-        long invitedAtMs;
-        long refusedAtMs = Long.MIN_VALUE / 2;
-        long givenUpAtMs = Long.MIN_VALUE / 2;
+        long putOffAtMs;
 
         void onAnswer(double bytes, double moreRefused, long nowMs) {
-            long gapMs = Math.min(nowMs - answeredAtMs, DEADLINE_MS);
+            long gapMs = Math.min(nowMs - answeredAtMs, SLOW_ANSWER_MS);
             double kept = StrictMath.exp((double) -gapMs / MEMORY_MS);
             servedBytes = servedBytes * kept + bytes;
             refusedOverServed = refusedOverServed * kept + moreRefused;
@@ -66,13 +82,15 @@ public final class Windows {
         }
     }
 
-    /** One body's leave to be read. */
+    /** One body's place in the window. */
     public final class Pass {
         private final long sender;
         private final long bytes;
         private final Window window;
         private final long givenAtMs;
         private long heldBytes;
+        private boolean isAnswered;
+        private long lapsesAtMs;
 
         private Pass(long sender, long bytes) {
             this.bytes = bytes;
@@ -84,44 +102,72 @@ public final class Windows {
         /** For a body that is still in its socket. */
         public void awaitUpload() {
             synchronized (Windows.this) {
-                if (!isFlooding(sender)) {
-                    uploads.add(this);
-                }
+                lapseAfter(QUICK_UPLOAD_MS);
+            }
+        }
+
+        /** Whether its upload has taken so long that another body may have its place. */
+        public boolean hasLapsed() {
+            synchronized (Windows.this) {
+                return heldBytes < bytes;
             }
         }
 
         /** For when the body has come, since the time of its upload is its sender's, and its size may not have been stated. */
         public Pass renew(long receivedBytes) {
-            release();
-            return take(sender, receivedBytes);
+            synchronized (Windows.this) {
+                release();
+                return take(sender, receivedBytes);
+            }
         }
 
-        /** {@code servedShare} is the part of the body that was not refused for overload. */
+        /** {@code servedShare} is the part of the body that was not refused for overload. Only the first call counts. */
         public void onAnswer(double servedShare) {
-            long servedBytes = Math.round(servedShare * bytes);
-            synchronized (Windows.this) {
-                long nowMs = awakeMs.getAsLong();
-                long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
-                window.unanswered.remove(this);
-                window.lastDelayMs = nowMs - givenAtMs;
-                window.refusedAtMs = servedShare < 1 ? nowMs : window.refusedAtMs;
-                window.onAnswer((double) inTime, (double) (bytes - 2 * servedBytes), nowMs);
-                all.onAnswer((double) inTime, 0, nowMs);
-                // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
-                window.floodedAtMs =
-                        window.lastDelayMs > 2 * DEADLINE_MS && servedShare < 0.5 && window.refusedOverServed > 0
-                                ? nowMs
-                                : window.floodedAtMs;
-                hold(-Math.min(servedBytes, heldBytes));
-            }
+            answer(servedShare, true);
+        }
+
+        /** In place of that, for a body whose other rows wait for a shard that is out. They are no load on any worker. */
+        public void onStranded(double servedShare) {
+            answer(servedShare, false);
         }
 
         /** For a body that got no verdicts, which says nothing of capacity. */
         public void release() {
             synchronized (Windows.this) {
-                window.unanswered.remove(this);
+                isAnswered = true;
                 hold(-heldBytes);
             }
+        }
+
+        private void answer(double servedShare, boolean isRestRefused) {
+            long servedBytes = Math.round(servedShare * bytes);
+            long refusedBytes = isRestRefused ? bytes - servedBytes : 0;
+            synchronized (Windows.this) {
+                if (isAnswered) {
+                    return;
+                }
+                isAnswered = true;
+                long nowMs = nowMs();
+                window.refusedInMs = refusedBytes > servedBytes ? nowMs - givenAtMs : 0;
+                long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
+                window.onAnswer((double) inTime, (double) (refusedBytes - servedBytes), nowMs);
+                all.onAnswer((double) inTime, 0, nowMs);
+                // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
+                if (window.refusedInMs > 2 * SLOW_ANSWER_MS && window.refusedOverServed > 0) {
+                    window.floodedAtMs = nowMs;
+                }
+                hold(refusedBytes - heldBytes);
+                if (refusedBytes > 0) {
+                    // Places that came free together would be filled by a burst, which is refused in turn.
+                    lapseAfter(
+                            Math.round(random.nextDouble(LEAST_REFUSED_HOLD, 1) * LONGEST_QUEUE_MS * scaleOf(window)));
+                }
+            }
+        }
+
+        private void lapseAfter(long ms) {
+            lapsesAtMs = givenAtMs + ms;
+            lapsing.add(this);
         }
 
         private void hold(long more) {
@@ -134,17 +180,19 @@ public final class Windows {
     }
 
     private final long fixedBytes;
+    private final DoubleSupplier crowding;
     private final LongSupplier awakeMs;
     private final Map<Long, Window> bySender = new HashMap<>();
     private final Window all = new Window();
-    private final Deque<Pass> passes = new ArrayDeque<>();
-    private final Deque<Pass> uploads = new ArrayDeque<>();
+    private final Queue<Pass> lapsing = new PriorityQueue<>(Comparator.comparingLong(pass -> pass.lapsesAtMs));
+    private final SplittableRandom random = new SplittableRandom(0);
     private int busyWindows;
     private long forgotAtMs;
 
-    /** {@code awakeMs} is an {@link harborwatch.model.AwakeTime}. */
-    public Windows(long fixedBytes, LongSupplier awakeMs) {
+    /** {@code crowding} is a {@link Crowding}, and {@code awakeMs} an {@link harborwatch.model.AwakeTime}. */
+    public Windows(long fixedBytes, DoubleSupplier crowding, LongSupplier awakeMs) {
         this.fixedBytes = fixedBytes;
+        this.crowding = crowding;
         this.awakeMs = awakeMs;
     }
 
@@ -152,78 +200,85 @@ public final class Windows {
         return awakeMs.getAsLong();
     }
 
-    /** A sender may also use what the others leave. */
-    synchronized boolean hasRoom(long sender) {
+    /** A patient sender limits what it has under way, and waits for a slow answer. So its window does not shrink on crowded cores. */
+    public synchronized void notePatience(long sender, boolean isPatient) {
+        windowOf(sender).isPatient = isPatient;
+    }
+
+    public synchronized boolean hasRoom(long sender) {
         Window window = windowOf(sender);
-        // Slow answers to a flood show that there is no time for reading what will be refused.
-        double fixed =
-                fixedBytes * (isFlooding(sender) ? Math.clamp(2 - (double) delayOf(window) / DEADLINE_MS, 0, 1) : 1);
-        return window.heldBytes <= fixed / Math.max(1, busyWindows) + window.servedBytes
-                || all.heldBytes <= fixed + all.servedBytes;
+        // Slow refusals of a flood show that there is no time for reading what will be refused.
+        double fixed = fixedBytes
+                * (isFlooding(window) ? Math.clamp(2 - (double) window.refusedInMs / SLOW_ANSWER_MS, 0, 1) : 1);
+        double held = (double) Math.min(all.heldBytes, window.heldBytes * busyWindows);
+        // The cores are timed from a little before it matters.
+        return 2 * held <= bytesAt(LEAST_SCALE, fixed) || held <= bytesAt(scaleOf(window), fixed);
+    }
+
+    public synchronized boolean isFlooding(long sender) {
+        return isFlooding(windowOf(sender));
+    }
+
+    public synchronized Pass take(long sender, long bytes) {
+        var pass = new Pass(sender, bytes);
+        pass.hold(bytes);
+        return pass;
+    }
+
+    /**
+     * Counts refused bytes, and gives the seconds after which they may come again. That grows with the square of what the sender has
+     * lately had refused, or its retries would take the time that the shortage leaves.
+     *
+     * @param source sets the jitter. Many senders hold back all of a sensor's requests for the longest wait that any was given, so
+     *     if each request drew its own, all sensors would come back at once.
+     */
+    public synchronized int putOff(long sender, long bytes, int source) {
+        Window window = windowOf(sender);
+        long nowMs = nowMs();
+        window.putOffBytes *= StrictMath.exp((double) (window.putOffAtMs - nowMs) / REFUSED_MEMORY_MS);
+        window.putOffAtMs = nowMs;
+        double refusedOverServed =
+                window.putOffBytes * MEMORY_MS / REFUSED_MEMORY_MS / (all.servedBytes + LEAST_SCALE * fixedBytes + 1);
+        window.putOffBytes += (double) bytes;
+        double jitter = 1 + HashCommon.murmurHash3(source + (int) (nowMs / SAME_JITTER_MS)) / 0x1p32;
+        return (int) Math.max(
+                1,
+                Math.ceil(jitter
+                        * Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, LONGEST_MEAN_RETRY_AFTER_S)));
+    }
+
+    /** From 1 with cores to spare down to {@link #LEAST_SCALE}: the part of its usual times that a sender's body may wait. */
+    synchronized double scaleOf(long sender) {
+        return scaleOf(windowOf(sender));
     }
 
     synchronized boolean isEmpty(long sender) {
         return windowOf(sender).heldBytes == 0;
     }
 
-    public synchronized boolean isFlooding(long sender) {
-        return nowMs() - windowOf(sender).floodedAtMs <= DEADLINE_MS;
-    }
-
-    /**
-     * For a request that its sender has ended before the answer. That says nothing of the load unless the window that it {@code
-     * waitedIn} has lately had reports refused.
-     */
-    public synchronized void onGivenUp(long sender, long waitedIn) {
-        Window window = windowOf(waitedIn);
-        if (nowMs() - Math.max(window.refusedAtMs, window.floodedAtMs) <= RESENT_WITHIN_MS) {
-            windowOf(sender).givenUpAtMs = nowMs();
-        }
-    }
-
-    /** Whether its old reports have probably been sent before, and used up their time. They look just like a backlog. */
-    public synchronized boolean isResending(long sender) {
-        return nowMs() - windowOf(sender).givenUpAtMs <= RESENT_WITHIN_MS;
-    }
-
-    /** Counts a shed body, if there is a fair chance that it would be saved later: no more may come again than is being served. */
-    public synchronized boolean mayComeAgain(long sender, long bytes) {
-        Window window = windowOf(sender);
-        window.invitedBytes *= StrictMath.exp((double) (window.invitedAtMs - nowMs()) / MEMORY_MS);
-        window.invitedAtMs = nowMs();
-        boolean may = window.invitedBytes <= window.servedBytes / 2 + FEW_BYTES;
-        window.invitedBytes += may ? bytes : 0;
-        return may;
-    }
-
     synchronized void onShed(long sender) {
         windowOf(sender).floodedAtMs = nowMs();
     }
 
-    synchronized Pass take(long sender, long bytes) {
-        var pass = new Pass(sender, bytes);
-        pass.hold(bytes);
-        passes.add(pass);
-        pass.window.unanswered.add(pass);
-        return pass;
+    /** The fixed part shrinks further than the time, since crowded workers also take longer over each byte of it. */
+    private double bytesAt(double scale, double fixed) {
+        return scale * (Math.sqrt(scale) * fixed + all.servedBytes * LONGEST_QUEUE_MS / MEMORY_MS);
     }
 
-    private long delayOf(Window window) {
-        return Math.max(
-                window.lastDelayMs, window.unanswered.isEmpty() ? 0 : nowMs() - window.unanswered.getFirst().givenAtMs);
+    private double scaleOf(Window window) {
+        double spare = window.isPatient ? 1 : HARMLESS_CROWDING / crowding.getAsDouble();
+        return Math.clamp(spare * spare, LEAST_SCALE, 1);
     }
 
-    private static void expire(Deque<Pass> oldestFirst, long givenByMs) {
-        while (!oldestFirst.isEmpty() && oldestFirst.element().givenAtMs <= givenByMs) {
-            Pass overdue = oldestFirst.remove();
-            overdue.hold(-overdue.heldBytes);
-        }
+    private boolean isFlooding(Window window) {
+        return nowMs() - window.floodedAtMs <= FLOOD_ENDS_AFTER_MS;
     }
 
     private Window windowOf(long sender) {
         long nowMs = nowMs();
-        expire(passes, nowMs - DEADLINE_MS);
-        expire(uploads, nowMs - QUICK_UPLOAD_MS);
+        while (!lapsing.isEmpty() && lapsing.element().lapsesAtMs <= nowMs) {
+            lapsing.remove().release();
+        }
         if (nowMs - forgotAtMs > FORGET_AFTER_MS) {
             bySender.values().removeIf(window -> window.usedAtMs < forgotAtMs);
             forgotAtMs = nowMs;

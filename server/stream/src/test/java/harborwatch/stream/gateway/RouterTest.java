@@ -1,5 +1,6 @@
 package harborwatch.stream.gateway;
 
+import static harborwatch.model.ObservationFormat.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.CellMap;
@@ -150,12 +151,19 @@ class RouterTest {
     }
 
     @Test
-    void makesNoMoreAttemptsForASenderThatHasGone() {
-        outcome.cancel(false);
-        leader = new Leader(2, 6);
-        router.poll();
+    void aBatchIsStrandedOnceItWaitsOnlyForAShardThatIsSilentWhileOthersAnswer() {
+        answer(new int[0]);
+        var shares = new ArrayList<Double>();
+        var _ = router.submit(SENDER, twoReports(), 0, 0, false, NO_DEADLINE, shares::add);
+        answer(new int[] {0, 1}, Answered.redirectTo(2), Answered.redirectTo(3));
 
-        assertThat(sent).hasSize(1);
+        nowMs += Outages.SILENCE_MS;
+        router.poll();
+        assertThat(shares).as("while all are slow").isEmpty();
+
+        answer(new int[0]);
+        router.poll();
+        assertThat(shares).containsExactly(0.5);
     }
 
     @Test

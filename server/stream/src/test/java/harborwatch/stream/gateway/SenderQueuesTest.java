@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.AwakeTime;
 import harborwatch.stream.gateway.SenderQueues.Turn;
-import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,10 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One event loop with its windows, under simulated time. Its workers answer as each test says. */
@@ -33,7 +35,9 @@ class SenderQueuesTest {
     private long scheduled;
     private long longestRoundMs;
     private final AwakeTime awake = new AwakeTime(() -> nowMs);
-    private final SenderQueues queues = new SenderQueues(new Windows(FIXED_BYTES, awake::nowMs), this::after);
+    private double crowding = 1;
+    private final Windows windows = new Windows(FIXED_BYTES, () -> crowding, awake::nowMs);
+    private final SenderQueues queues = new SenderQueues(windows, this::after);
 
     /** What a body takes of the loop's time. */
     private long readMs;
@@ -42,9 +46,16 @@ class SenderQueuesTest {
     private long answerMs = 100;
     /** The workers save so many bodies a second for each sender, and refuse the rest. */
     private double capacity = Double.POSITIVE_INFINITY;
+    /** Then they refuse nothing, and answer each body when they have got to it. */
+    private boolean areStarved;
+
+    private double starvedUntilMs;
+    /** Each body has rows for a shard that has given no answer since then. */
+    private long shardOutSinceMs = Long.MAX_VALUE;
 
     private final class Sender {
         final List<Long> waitsMs = new ArrayList<>();
+        final List<Long> answeredInMs = new ArrayList<>();
         long bytes = BODY_BYTES;
         int bodiesASecond;
         int offered;
@@ -63,6 +74,7 @@ class SenderQueuesTest {
             offered = read = shed = 0;
             saved = 0;
             waitsMs.clear();
+            answeredInMs.clear();
         }
 
         private void onTurn(Turn turn) {
@@ -74,6 +86,17 @@ class SenderQueuesTest {
                 return;
             }
             read++;
+            if (nowMs >= shardOutSinceMs) {
+                after(() -> pass.onStranded(0.8), Math.max(2 * answerMs, shardOutSinceMs + Outages.SILENCE_MS - nowMs));
+                return;
+            }
+            if (areStarved) {
+                starvedUntilMs = Math.max(starvedUntilMs, (double) nowMs) + 1_000 / capacity;
+                long inMs = Math.round(starvedUntilMs) - nowMs + answerMs;
+                answeredInMs.add(turn.waitedMs() + inMs);
+                after(() -> pass.onAnswer(1), inMs);
+                return;
+            }
             busyUntilMs = Math.max(busyUntilMs, (double) nowMs);
             double share = Math.clamp(((double) nowMs + 300 - busyUntilMs) * capacity / 1_000, 0, 1);
             busyUntilMs += 1_000 * share / capacity;
@@ -84,7 +107,6 @@ class SenderQueuesTest {
     }
 
     @Test
-    @KnownBug("window-is-no-bound")
     void untilTheWorkersAnswerAFloodGetsNoMoreThanItsWindow() {
         answerMs = 2_500;
         Sender flood = sender(1_000);
@@ -94,6 +116,82 @@ class SenderQueuesTest {
         assertThat(flood.read * BODY_BYTES).isLessThanOrEqualTo(FIXED_BYTES + BODY_BYTES);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60, 150, 1_000})
+    void onCrowdedCoresAFloodIsAnsweredWithinASecondAndKeepsTheWorkersBusy(int bodiesASecond) {
+        crowding = 4;
+        areStarved = true;
+        capacity = 50;
+        Sender flood = sender(30);
+        run(3_000);
+        flood.resetCounts();
+        flood.bodiesASecond = bodiesASecond;
+        run(10_000);
+
+        assertThat(flood.read).isGreaterThan(490);
+        assertThat(flood.answeredInMs).allMatch(ms -> ms < 1_000);
+        assertThat(flood.waitsMs).hasSize(flood.offered).allMatch(ms -> ms < 250);
+    }
+
+    @Test
+    void onCrowdedCoresASenderWithinItsShareLosesNothingBesideAFlood() {
+        crowding = 4;
+        areStarved = true;
+        capacity = 100;
+        sender(1_000);
+        Sender modest = sender(30);
+        run(3_000);
+        modest.resetCounts();
+        run(10_000);
+
+        assertThat(modest.shed).isZero();
+        assertThat(modest.answeredInMs).allMatch(ms -> ms < 1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "4, true"})
+    void aTakeoverRefusesNothingWithCoresToSpareOrToAPatientSender(double crowding, boolean isPatient) {
+        this.crowding = crowding;
+        areStarved = true;
+        capacity = 300;
+        Sender sender = sender(100);
+        windows.notePatience(sender.id, isPatient);
+        run(5_000);
+        sender.resetCounts();
+        starvedUntilMs = (double) nowMs + 2_000;
+        run(5_000);
+
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
+    void aRefusedSenderIsAskedToWaitTheLongerTheMoreOfItIsRefusedAndItsSensorsForUnlikeTimes() {
+        Sender sender = sender(100);
+        run(5_000);
+
+        assertThat(waitsAskedFor(sender, 10)).containsOnly(1);
+        assertThat(waitsAskedFor(sender, 100)).allMatch(seconds -> seconds <= 3).contains(2, 3);
+        List<Integer> deep = waitsAskedFor(sender, 200);
+        assertThat(deep).allMatch(seconds -> seconds >= 3 && seconds <= 13);
+        assertThat(Set.copyOf(deep)).hasSizeGreaterThan(6);
+        assertThat(windows.putOff(sender.id, 0, 7)).isEqualTo(windows.putOff(sender.id, 0, 7));
+        assertThat(waitsAskedFor(sender, 50_000)).allMatch(seconds -> seconds <= 30);
+
+        run(30_000);
+        assertThat(waitsAskedFor(sender, 10)).containsOnly(1);
+    }
+
+    /** Of a hundred sensors, once so many bodies a second have been refused for 10 s. */
+    private List<Integer> waitsAskedFor(Sender sender, int refusedASecond) {
+        for (int tenth = 0; tenth < 100; tenth++) {
+            run(100);
+            var _ = windows.putOff(sender.id, refusedASecond * BODY_BYTES / 10, 0);
+        }
+        return IntStream.range(0, 100)
+                .mapToObj(sensor -> windows.putOff(sender.id, 0, sensor))
+                .toList();
+    }
+
     @Test
     void ofAFloodLittleMoreIsReadThanTwiceWhatIsSavedAndTheRestIsShedAtOnce() {
         capacity = 20;
@@ -101,7 +199,7 @@ class SenderQueuesTest {
         Sender modest = sender(15);
         run(1_000);
         assertThat(flood.read).as("in its first second").isLessThan(80);
-        assertThat(flood.waitsMs).allMatch(ms -> ms < 700);
+        assertThat(flood.waitsMs).allMatch(ms -> ms < 1_000);
         run(1_000);
         flood.resetCounts();
         run(10_000);
@@ -135,7 +233,7 @@ class SenderQueuesTest {
         sender.resetCounts();
         run(10_000);
 
-        assertThat(sender.read).isBetween(10, 20);
+        assertThat(sender.read).isBetween(6, 20);
     }
 
     /** Earlier gateways latched shut, since what they refused kept them from learning that there was room. */
@@ -148,7 +246,8 @@ class SenderQueuesTest {
         run(5_000);
         capacity = Double.POSITIVE_INFINITY;
         sender.bodiesASecond = ms > 1_000 ? 4 : 15;
-        run(2_000);
+        // The flood's last answers must come, and then some that show room for more than the fixed part.
+        run(Math.max(2_000, 3 * ms));
         sender.resetCounts();
         run(10_000);
 
@@ -157,7 +256,7 @@ class SenderQueuesTest {
 
     @Test
     void oneRefusedBodyAmongSlowlySavedOnesIsNoFlood() {
-        answerMs = 2_200;
+        answerMs = 1_300;
         Sender sender = sender(6);
         run(5_000);
 
@@ -180,9 +279,9 @@ class SenderQueuesTest {
         assertThat(flush.read).isEqualTo(200);
     }
 
-    /** As on a busy machine, whose code is not compiled yet. */
+    /** As on a busy machine, whose code is not compiled yet. Distress in a large body is found only in its turn. */
     @Test
-    void aBurstThatHasEndedIsAbsorbedThoughItTakesSeconds() {
+    void aBurstIsAbsorbedAsFarAsASecondAllowsAndNoBodyWaitsLonger() {
         answerMs = 700;
         Sender flush = sender(0);
         LongStream.range(0, 16).forEach(_ -> flush.send());
@@ -192,7 +291,7 @@ class SenderQueuesTest {
         answerMs = 60_000;
         LongStream.range(0, 200).forEach(_ -> flush.send());
         run(3_000);
-        assertThat(flush.waitsMs).hasSize(216).allMatch(ms -> ms < 2_700);
+        assertThat(flush.waitsMs).hasSize(216).allMatch(ms -> ms < 1_000);
     }
 
     @Test
@@ -204,20 +303,19 @@ class SenderQueuesTest {
                 Objects.requireNonNull(turn.pass()).awaitUpload();
             });
         }
-        run(Windows.DEADLINE_MS);
+        run(600);
 
         assertThat(turns).hasSize(40);
     }
 
     @Test
     void aBodyIsNotShedBecauseAnotherLoopHasJustTakenItsRoom() {
-        var windows = new Windows(FIXED_BYTES, awake::nowMs);
         var turns = new ArrayList<Turn>();
         BooleanSupplier isOver = () -> {
             var _ = windows.take(0, 2 * FIXED_BYTES);
             return false;
         };
-        new SenderQueues(windows, this::after).add(0, BODY_BYTES, isOver, turns::add);
+        queues.add(0, BODY_BYTES, isOver, turns::add);
 
         assertThat(turns).singleElement().matches(turn -> turn.pass() != null);
     }
@@ -228,8 +326,21 @@ class SenderQueuesTest {
         Sender sender = sender(100);
         run(5_000);
         sender.resetCounts();
-        answerMs = 60_000;
+        shardOutSinceMs = nowMs;
         sender.bodiesASecond = 150;
+        run(20_000);
+
+        assertThat(sender.shed).isZero();
+    }
+
+    @Test
+    void onCrowdedCoresItCostsTheOtherShardsReportsOnlyItsFirstSeconds() {
+        crowding = 4;
+        Sender sender = sender(100);
+        run(5_000);
+        shardOutSinceMs = nowMs;
+        run(2_000);
+        sender.resetCounts();
         run(20_000);
 
         assertThat(sender.shed).isZero();
@@ -258,6 +369,7 @@ class SenderQueuesTest {
     void aLoopThatCannotReadAFloodShedsEnoughToAnswerInTime() {
         readMs = 10;
         shedMs = 1;
+        crowding = 1.6;
         Sender flood = sender(200);
         run(20_000);
 
@@ -301,22 +413,6 @@ class SenderQueuesTest {
 
         assertThat(sender.read).isEqualTo(12);
         assertThat(sender.waitsMs).allMatch(ms -> ms < 250);
-    }
-
-    @Test
-    void aSenderThatGivesUpCountsAsResendingOnlyInAShortageAndForTwoSeconds() {
-        var windows = new Windows(FIXED_BYTES, awake::nowMs);
-        windows.take(1, BODY_BYTES).onAnswer(1);
-        windows.onGivenUp(0, 1);
-        assertThat(windows.isResending(0)).as("as in a takeover").isFalse();
-
-        windows.take(1, BODY_BYTES).onAnswer(0.5);
-        windows.onGivenUp(0, 1);
-        run(1_900);
-        assertThat(windows.isResending(0)).isTrue();
-        assertThat(windows.isResending(2)).isFalse();
-        run(200);
-        assertThat(windows.isResending(0)).isFalse();
     }
 
     private Sender sender(int bodiesASecond) {

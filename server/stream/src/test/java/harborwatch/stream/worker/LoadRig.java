@@ -78,6 +78,7 @@ public final class LoadRig {
     private final Router router;
     private long nowMs = shard.nowMs;
     private final SenderQueues gateway;
+    private long toldWorkerAtMs;
     private long term = 1;
     private final LongOpenHashSet tracks = new LongOpenHashSet();
     private final LongOpenHashSet shownTracks = new LongOpenHashSet();
@@ -89,7 +90,7 @@ public final class LoadRig {
 
     LoadRig(long seed, int firstWindowRows) {
         gateway = new SenderQueues(
-                new Windows(firstWindowRows * BYTES_PER_ROW, () -> nowMs),
+                new Windows(firstWindowRows * BYTES_PER_ROW, () -> slowness, () -> nowMs),
                 (task, delayMs) -> events.add(new Event(nowMs + 1 + delayMs, task)));
         random = new SplittableRandom(seed);
         router = new Router(
@@ -227,18 +228,21 @@ public final class LoadRig {
 
         private void shed(Observations batch, long sentAtMs) {
             refusedUnsent += batch.size();
+            var ids = new ObservationIds();
+            ids.addRun(sensor, batch.seq[0], batch.size());
             if (asksWhenShed) {
-                var ids = new ObservationIds();
-                ids.addRun(sensor, batch.seq[0], batch.size());
                 unansweredSinceMs.add(sentAtMs);
                 var _ = router.savedAmong(ids).whenComplete((_, _) -> onAnswer(sentAtMs));
+            } else if (nowMs - toldWorkerAtMs >= Windows.TELL_WORKERS_EVERY_MS) {
+                toldWorkerAtMs = nowMs;
+                var _ = router.savedAmong(ids);
             }
         }
 
         void submit(Observations batch, boolean isResent, long waitedMs, DoubleConsumer onServedShare) {
             long sentAtMs = nowMs - waitedMs;
             unansweredSinceMs.add(sentAtMs);
-            var _ = router.submit(sender, batch, atSenderMs, waitedMs, isResent, deadline)
+            var _ = router.submit(sender, batch, atSenderMs, waitedMs, isResent, deadline, _ -> {})
                     .whenComplete((outcome, failure) -> {
                         int refused = failure == null ? outcome.refusals().size() : batch.size();
                         onServedShare.accept(1 - (double) refused / batch.size());
