@@ -3,7 +3,7 @@
 - State: fixed
 - Kind: overload
 - Found by: the outside audit
-- Test: `BusyGatewayTest.aRepeatIsConfirmedThoughTheLinesBesideItAreRefused`, `UrgentBatchesTest`
+- Test: `BusyGatewayTest.aResentRepeatIsConfirmedThoughTheLinesBesideItAreRefused`, `UrgentBatchesTest`
 
 A gateway that was behind answered 429, or took a body's distress alone and refused the other lines unread. Only a cell's worker knows what is saved,
 and the first attempt may have gone through another node.
@@ -29,3 +29,6 @@ Beside each of three plain floods, the flooding sender repeated a saved report 1
 A line that names `sensor` or `seq` twice [is refused](line-with-two-ids.md).
 
 Since 0.10.0 [only the owners](../one-queue-one-deadline.md#asking-only-the-owners) of a body's areas are asked (`RepeatFinderTest`, `RefusingTest`).
+
+Since gateways [refuse without a worker's word](../refusing-at-the-gate.md), a body with repeats can get 429 if it is over 2 KiB and the cores are crowded, or if the search takes a second. That is not so if it says `Harbor-Resent` or comes from the Java client. A reply with status 200 still refuses no repeat
+(`BusyGatewayTest.aReplyThatJudgesLinesNeverRefusesARepeat`).

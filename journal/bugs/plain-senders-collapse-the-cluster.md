@@ -6,6 +6,6 @@
 - Test: `ImpatientSenderTest.aFlushThatIsTooLargeLeavesFewReportsInDoubtAndCostsNoLiveOne`
 
 Workers refused reports after their senders had given up, and gateways asked for every refused body again each second. [One deadline](../one-deadline.md) has the trace and the runs.
-`FloodedGatewayTest.liveReportsAreReadBesideABacklogOfWhichLittleIsAskedToComeAgain` shows the gateway's part.
+`FloodedGatewayTest.liveReportsAreReadBesideABacklogThatIsAskedToWaitLongerAndLonger` shows the gateway's part.
 
-[Deeper shortages](resends-are-late-in-a-deep-shortage.md) remain.
+[Deeper shortages](resends-are-late-in-a-deep-shortage.md) needed more.

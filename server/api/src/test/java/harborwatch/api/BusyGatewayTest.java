@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with no memory to spare reads no body whole. */
@@ -66,11 +67,28 @@ class BusyGatewayTest {
                 .startsWith("{\"saved\":1,\"refused\":[{\"line\":1,\"reason\":\"overload\"");
     }
 
-    @Test
-    void aRefusalWaitsForNoWorker() {
+    @ParameterizedTest
+    @CsvSource({"1, 10000", "4, 0"})
+    void anyRepeatIsConfirmedWithCoresToSpareOrInATinyBody(double crowding, int blanks) {
+        server.crowding = crowding;
+        workersHaveSaved(0, 1);
+
+        // A look that takes too long on a busy machine ends in 429.
+        HttpResponse<String> reply;
+        do {
+            reply = server.send(post(line("r", 0) + " ".repeat(blanks)));
+        } while (reply.statusCode() == 429);
+
+        assertThat(reply.body()).startsWith("{\"saved\":1,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "4, 1", "4, 1000"})
+    void aRefusalWaitsForNoWorker(double crowding, int lines) {
+        server.crowding = crowding;
         server.savedAmong = _ -> new CompletableFuture<>();
 
-        HttpResponse<String> reply = server.send(post(line("r", 1)));
+        HttpResponse<String> reply = server.send(post(line("r", 1).repeat(lines)));
 
         assertThat(reply.statusCode()).isEqualTo(429);
         assertThat(reply.headers().firstValue("Retry-After")).contains("1");

@@ -54,6 +54,7 @@ public final class TestServer implements AutoCloseable {
     final FakeNode node;
     final int port;
     volatile boolean needsAreas;
+    volatile double crowding = 1;
     /** Then what waits for the workers fills no window, but only memory. */
     volatile boolean isShardOut;
 
@@ -98,7 +99,7 @@ public final class TestServer implements AutoCloseable {
                         commands -> desk.submit(commands),
                         ids -> savedAmong.apply(ids),
                         () -> needsAreas,
-                        () -> 1,
+                        () -> crowding,
                         new SensorLedger(limits.sensors(), InstantSource.system()),
                         IngestEndpoints.Bearings.NONE,
                         limits,

@@ -68,6 +68,10 @@ public final class IngestEndpoints implements Endpoints {
     private static final int JSON_OVER_BINARY = 3;
     private static final int FEW_LINES = 200;
     private static final int SMALL_BODY_BYTES = 16 << 10;
+    /** Looking up so few ids costs less than their request. */
+    private static final int TINY_BODY_BYTES = 2 << 10;
+
+    private static final long REFUSE_WITHIN_MS = 950;
     /** Reading so little costs less than its request, and only its own shards need then be asked for its repeats. */
     private static final int READ_FOR_AREAS_BYTES = 32 << 10;
 
@@ -333,7 +337,7 @@ public final class IngestEndpoints implements Endpoints {
                     });
         }
 
-        /** Refuses the body at a glance, unless it may hold distress, sensors that keep their usual rate, or repeats that matter. */
+        /** Refuses the body at a glance, unless some of it must pass, or its repeats can be found at little cost. */
         private CompletableFuture<Verdicts> shed() {
             Skim glance = skim(false);
             if (isFromNewcomer(glance.firstSensor()) && hasRoomAsNewcomer()) {
@@ -342,11 +346,15 @@ public final class IngestEndpoints implements Endpoints {
             // What waits for no work must not keep the next bodies from being read.
             memory.add(-bodyBytes);
             Set<String> usual = usualSensors(glance);
-            if (glance.maybeDistress().length > 0
+            boolean mustKnowRepeats = glance.maybeDistress().length > 0
                     || !usual.isEmpty()
                     || isResent(request)
-                    || asksForThinning(request)) {
-                return sift(usual);
+                    || asksForThinning(request);
+            if (mustKnowRepeats) {
+                return sift(usual, savedAmong);
+            }
+            if (bodyBytes <= TINY_BODY_BYTES || windows.hasCoresToSpare()) {
+                return sift(usual, this::savedAmongIfInTime);
             }
             tellWorkers();
             throw refusal();
@@ -371,7 +379,8 @@ public final class IngestEndpoints implements Endpoints {
         }
 
         /** Reads the distress and these sensors' lines at once, and then the repeats. The other lines are refused. */
-        private CompletableFuture<Verdicts> sift(Set<String> usual) {
+        private CompletableFuture<Verdicts> sift(
+                Set<String> usual, Function<ObservationIds, CompletableFuture<ObservationIds>> search) {
             Skim skim = skimForRepeats();
             takeBody();
             CompletableFuture<Verdicts> distress = submitDistress(skim);
@@ -384,8 +393,7 @@ public final class IngestEndpoints implements Endpoints {
                 kept.release();
                 skim.dropBody();
             }
-            return savedAmong
-                    .apply(skim.idsLeft())
+            return search.apply(skim.idsLeft())
                     .whenComplete((_, _) -> kept.release())
                     .thenComposeAsync(saved -> submitRepeats(skim, skim.maybeAmong(saved)), this::onLoop)
                     .thenCombine(first, (repeated, urgent) -> {
@@ -396,6 +404,19 @@ public final class IngestEndpoints implements Endpoints {
                                 .plus(urgent)
                                 .plus(repeated);
                     });
+        }
+
+        /** A 429 judges no line, so it need not wait for a worker that is slow. */
+        private CompletableFuture<ObservationIds> savedAmongIfInTime(ObservationIds ids) {
+            return savedAmong
+                    .apply(ids)
+                    .copy()
+                    .orTimeout(REFUSE_WITHIN_MS - (windows.nowMs() - arrivedAtMs), TimeUnit.MILLISECONDS)
+                    .exceptionallyAsync(
+                            _ -> {
+                                throw refusal();
+                            },
+                            this::onLoop);
         }
 
         /** Workers know from questions for repeats that reports are being shed. Nobody waits for the answer to this one. */

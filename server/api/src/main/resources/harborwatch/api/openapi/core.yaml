@@ -62,6 +62,8 @@ paths:
       responses:
         '200':
           description: Every line that is not refused is durable on a majority of its replicas.
+          headers:
+            Retry-After: {schema: {type: integer}, description: 'If lines are refused as `overload`, the seconds to wait before sending them again.'}
           content:
             application/json:
               schema:
@@ -80,7 +82,7 @@ paths:
                         reason: {type: string, enum: [late, future, invalid, forbidden, overload, muted, expired]}
                         detail: {type: string}
         '413': {$ref: '#/components/responses/Error', description: Too large. Nothing was saved.}
-        '429': {$ref: '#/components/responses/Error', description: 'Overload. This attempt saved nothing.'}
+        '429': {$ref: '#/components/responses/Error', description: 'Overload. This attempt saved nothing, though an earlier one may have. Wait for `Retry-After`.'}
         '503': {$ref: '#/components/responses/Error', description: 'The outcome is unknown: send it again.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/observations/saved:

@@ -34,6 +34,8 @@ public final class Windows {
     private static final double LONGEST_QUEUE_MS = 2_000;
     /** Up to this, crowding is the scheduler's noise. */
     private static final double HARMLESS_CROWDING = 1.3;
+
+    private static final double SPARE_UP_TO_CROWDING = 2;
     /** How far the window shrinks on crowded cores. */
     private static final double LEAST_SCALE = 0.2;
     /** What workers refuse keeps its place for between this part of the queue's time and all of it, so not much is read in vain. */
@@ -213,6 +215,10 @@ public final class Windows {
         double held = (double) Math.min(all.heldBytes, window.heldBytes * busyWindows);
         // The cores are timed from a little before it matters.
         return 2 * held <= bytesAt(LEAST_SCALE, fixed) || held <= bytesAt(scaleOf(window), fixed);
+    }
+
+    public boolean hasCoresToSpare() {
+        return crowding.getAsDouble() <= SPARE_UP_TO_CROWDING;
     }
 
     public synchronized boolean isFlooding(long sender) {
