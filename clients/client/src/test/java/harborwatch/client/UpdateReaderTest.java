@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import harborwatch.model.CellMap;
 import harborwatch.model.JsonBytes;
 import harborwatch.model.Kind;
@@ -49,14 +50,7 @@ class UpdateReaderTest {
                 "/v1/routes",
                 exchange -> FakeNode.reply(
                         exchange, 200, SenderTest.routes(new CellMap(9, 1), "[1]", Map.of(1, first, 2, second))));
-        var isCutOff = new AtomicBoolean();
-        first.on(PATH, exchange -> {
-            if (isCutOff.getAndSet(true)) {
-                FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}");
-            } else {
-                stream(exchange, cursor(Format.JSON, "a+1"));
-            }
-        });
+        firstAnswersOnce(exchange -> stream(exchange, cursor(Format.JSON, "a+1")));
         var hasMoved = new CompletableFuture<Boolean>();
         second.on(PATH, _ -> hasMoved.complete(true));
 
@@ -89,7 +83,7 @@ class UpdateReaderTest {
     @ParameterizedTest
     @CsvSource({"JSON,true", "JSON,false", "BINARY,true", "BINARY,false"})
     void aBatchCutShortIsHandedOverOnceFromTheNextNode(Format format, boolean freezes) throws Exception {
-        first.on(PATH, exchange -> {
+        firstAnswersOnce(exchange -> {
             byte[] third = update(format, 3);
             stream(
                     exchange,
@@ -116,7 +110,7 @@ class UpdateReaderTest {
 
     @Test
     void aSecondFrozenNodeIsNotWaitedFor() throws Exception {
-        first.on(PATH, exchange -> stream(exchange, cursor(Format.BINARY, "a")));
+        firstAnswersOnce(exchange -> stream(exchange, cursor(Format.BINARY, "a")));
         var askedAtNanos = new CompletableFuture<Long>();
         second.on(PATH, _ -> askedAtNanos.complete(System.nanoTime()));
         var cursors = new LinkedBlockingQueue<String>();
@@ -140,7 +134,9 @@ class UpdateReaderTest {
         first.on(PATH, exchange -> stream(exchange, lines.toByteArray(), cursor, cursor, lines.toByteArray(), cursor));
         var batches = new LinkedBlockingQueue<UpdateBatch>();
 
-        try (var _ = client.updates(new UpdateQuery(Format.JSON, true, List.of(), null), batches::add)) {
+        // With another node to go to, a reader would leave at a short pause.
+        try (var ofFirst = new HarborClient(List.of(first.url()), "t");
+                var _ = ofFirst.updates(new UpdateQuery(Format.JSON, true, List.of(), null), batches::add)) {
             for (String expected : List.of(lines.toString(UTF_8), "", lines.toString(UTF_8))) {
                 assertThat(text(batches.take())).isEqualTo(expected);
             }
@@ -163,6 +159,18 @@ class UpdateReaderTest {
         assertThatThrownBy(() -> client.updates(UpdateQuery.FROM_NOW, batch -> {}))
                 .hasMessageContainingAll(
                         first.url() + ": cut off", second.url() + ": the reply is not from Harbor Watch");
+    }
+
+    /** A reader goes back to it if the others are slow, and must not be given the same stream again. */
+    private void firstAnswersOnce(HttpHandler handler) {
+        var isCutOff = new AtomicBoolean();
+        first.on(PATH, exchange -> {
+            if (isCutOff.getAndSet(true)) {
+                FakeNode.reply(exchange, 503, "{\"error\":\"cut off\"}");
+            } else {
+                handler.handle(exchange);
+            }
+        });
     }
 
     private static void stream(HttpExchange exchange, byte[]... pieces) throws IOException {
