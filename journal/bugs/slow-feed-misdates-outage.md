@@ -13,3 +13,5 @@ On real processes 9 of 71 were still wrong. The AIS decoder took the leap of the
 
 The first idea was to hold all rows back until the time is known. A frozen node would then have delayed every feed's first reports, distress too.
 Nothing need be held: a row that is wrong by over 30 s cannot have been saved. One that is wrong by less, and that the cluster saves in time, keeps its date, as any slow sensor's does.
+
+In the case that first showed it, none of 70 is now wrong.

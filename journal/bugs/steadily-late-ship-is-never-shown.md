@@ -11,3 +11,5 @@
 
 **The fix.** A delay that holds for 5 s was already learnt for a sensor. The same rule now applies to the fixes that move one track on, which then count as timely. A backlog's delay falls as it is sent, so it is not excused.
 The delay is in no row, so a new worker learns it again from her next two fixes.
+
+On a real node, none of the 20 is now off the screen.
