@@ -16,6 +16,12 @@ final class CheckpointSchedule {
 
     private final long intervalNs;
     private final LongSupplier nanoTime;
+    /**
+     * Each replica has its own moment in the interval, and goes back to it after an early checkpoint. A rise in the load makes all
+     * write early together, and they would else stay in step, and hold up the logs' own writes each time.
+     */
+    private long turnNs;
+
     private long lastNs;
     private long lastBytes;
     private long worthBytes = BYTES_TO_REPLAY;
@@ -23,8 +29,8 @@ final class CheckpointSchedule {
     CheckpointSchedule(Duration interval, LongSupplier nanoTime, RandomGenerator random) {
         this.nanoTime = nanoTime;
         intervalNs = interval.toNanos();
-        // The first comes early, and logs that start together do not write theirs together.
-        lastNs = nanoTime.getAsLong() - intervalNs + random.nextLong(intervalNs / MOST_IN_AN_INTERVAL);
+        lastNs = nanoTime.getAsLong() - intervalNs / MOST_IN_AN_INTERVAL;
+        turnNs = nanoTime.getAsLong() + random.nextLong(intervalNs);
     }
 
     void onLogOpened() {
@@ -37,13 +43,17 @@ final class CheckpointSchedule {
 
     /** True if a checkpoint is due, which the caller then writes. {@code logBytes} counts from the log's opening. */
     boolean beginIfDue(long logBytes, long spareBytes) {
-        long ageNs = nanoTime.getAsLong() - lastNs;
+        long nowNs = nanoTime.getAsLong();
+        long ageNs = nowNs - lastNs;
         long bytes = logBytes - lastBytes;
-        boolean due = ageNs >= intervalNs
-                || (ageNs >= intervalNs / MOST_IN_AN_INTERVAL && bytes >= worthBytes)
-                || bytes > Math.max(spareBytes / SHARE_OF_ROOM, LEAST_BYTES);
+        boolean hasItsTurn = nowNs - turnNs >= 0;
+        boolean goesByBytes = (double) bytes * intervalNs > (double) worthBytes * ageNs;
+        boolean due =
+                (ageNs >= intervalNs / MOST_IN_AN_INTERVAL && (bytes >= worthBytes || (hasItsTurn && !goesByBytes)))
+                        || bytes > Math.max(spareBytes / SHARE_OF_ROOM, LEAST_BYTES);
         if (due) {
-            lastNs += ageNs;
+            turnNs += hasItsTurn ? ((nowNs - turnNs) / intervalNs + 1) * intervalNs : 0;
+            lastNs = nowNs;
             lastBytes = logBytes;
         }
         return due;

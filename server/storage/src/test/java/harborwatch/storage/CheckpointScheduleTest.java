@@ -2,10 +2,10 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harborwatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +27,6 @@ class CheckpointScheduleTest {
     }
 
     @Test
-    @KnownBug("pause-as-checkpoints-come-together")
     void logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval() {
         var random = new SplittableRandom(1);
         List<CheckpointSchedule> logs = Stream.generate(() -> new CheckpointSchedule(
@@ -41,6 +40,30 @@ class CheckpointScheduleTest {
         }
 
         assertThat(inFirstThird).isLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void logsThatALoadHasMadeWriteTogetherGoBackToTheirOwnMoments() {
+        var random = new SplittableRandom(1);
+        List<CheckpointSchedule> logs = Stream.generate(() -> new CheckpointSchedule(
+                        Duration.ofSeconds(30), () -> Duration.ofSeconds(second).toNanos(), random))
+                .limit(60)
+                .toList();
+        long[] lastSeconds = new long[logs.size()];
+        long[] byThirds = new long[3];
+        for (second = 1; second < 150; second++) {
+            for (int log = 0; log < logs.size(); log++) {
+                if (logs.get(log).beginIfDue(Math.max(0, second - 40) * (5 << 20), 1L << 40)) {
+                    logs.get(log).onWritten(second > 45 ? 50 << 20 : 0);
+                    assertThat(second - lastSeconds[log]).isLessThanOrEqualTo(30);
+                    lastSeconds[log] = second;
+                    byThirds[(int) (second % 30 / 10)] += second >= 120 ? 1 : 0;
+                }
+            }
+        }
+
+        assertThat(LongStream.of(byThirds))
+                .allSatisfy(count -> assertThat(count).isBetween(10L, 30L));
     }
 
     @ParameterizedTest(name = "{0} MiB at 4 MiB of log a second: every {1} s")
