@@ -53,7 +53,7 @@ final class Cases {
         this.shard = shard;
         this.tables = tables;
         this.table = table;
-        tables.rows(table).stream().filter(this::isWhole).forEach(row -> load(row.key()));
+        tables.copyOf(table).stream().filter(this::isWhole).forEach(row -> load(row.key()));
     }
 
     /** Loads the cases that have come, or have a new anchor. */

@@ -1,5 +1,6 @@
 package harborwatch.model;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,6 +32,18 @@ public record TableRow(Key key, long track, long leaf, int shard, byte[] payload
             return table != other.table
                     ? Integer.compare(table, other.table)
                     : id != other.id ? Long.compare(id, other.id) : Long.compare(part, other.part);
+        }
+
+        // A record's own go through method handles, and would leave ids that differ only in their high bits in one
+        // bucket.
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Key it && id == it.id && part == it.part && table == it.table;
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(id + table) + part);
         }
 
         void write(ByteWriter out) {

@@ -10,16 +10,16 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class Tables {
     /** A row for each track that has left ahead of some of its rows, with the shard that it went to. */
     private static final int DEPARTURES = 11;
 
-    private final NavigableMap<TableRow.Key, TableRow> rows = new TreeMap<>();
+    private final RowsByKey rows = new RowsByKey();
     private final Long2ObjectMap<SortedSet<TableRow.Key>> keysByTrack = new Long2ObjectOpenHashMap<>();
 
     /** The rows that have followed their tracks here, but are committed with their old anchors. */
@@ -61,17 +61,27 @@ public final class Tables {
         return rows.get(key);
     }
 
-    /** A view, which must not be walked while rows are put or deleted. */
+    /** A copy. */
     public Collection<TableRow> rows() {
-        return Collections.unmodifiableCollection(rows.values());
+        return matching(_ -> true);
     }
 
-    /** The same for one table. */
+    public List<TableRow> matching(Predicate<TableRow> test) {
+        return sorted(rows.all().filter(test));
+    }
+
+    /** A view of one table, which must not be walked while rows are put or deleted. Changes to that table cost more from now on. */
     public Collection<TableRow> rows(int table) {
-        var first = new TableRow.Key(table, Long.MIN_VALUE, Long.MIN_VALUE);
-        var last = new TableRow.Key(table, Long.MAX_VALUE, Long.MAX_VALUE);
-        return Collections.unmodifiableCollection(
-                rows.subMap(first, true, last, true).values());
+        return rows.walked(table);
+    }
+
+    /** For a table that is large and busy, and read whole only by a new worker. */
+    public List<TableRow> copyOf(int table) {
+        return sorted(rows.all(table));
+    }
+
+    private static List<TableRow> sorted(Stream<TableRow> some) {
+        return some.sorted(Comparator.comparing(TableRow::key)).toList();
     }
 
     public List<TableRow> onTrack(long track) {
@@ -129,7 +139,7 @@ public final class Tables {
     // The rest is for the worker.
 
     public void adopt(TableRow row) {
-        if (rows.containsKey(row.key())) {
+        if (rows.get(row.key()) != null) {
             collided.add(row);
         } else {
             put(row);
@@ -308,23 +318,29 @@ public final class Tables {
     }
 
     private @Nullable TableRow store(TableRow row) {
-        TableRow before = remove(row.key());
-        rows.put(row.key(), row);
-        if (row.isOnTrack()) {
-            keysByTrack.computeIfAbsent(row.track(), _ -> new TreeSet<>()).add(row.key());
+        TableRow before = rows.put(row);
+        if (before == null || before.track() != row.track()) {
+            takeOffItsTrack(before);
+            if (row.isOnTrack()) {
+                keysByTrack.computeIfAbsent(row.track(), _ -> new TreeSet<>()).add(row.key());
+            }
         }
         return before;
     }
 
     private @Nullable TableRow remove(TableRow.Key key) {
         TableRow row = rows.remove(key);
+        takeOffItsTrack(row);
+        return row;
+    }
+
+    private void takeOffItsTrack(@Nullable TableRow row) {
         if (row != null && row.isOnTrack()) {
             SortedSet<TableRow.Key> keys = keysByTrack.get(row.track());
-            keys.remove(key);
+            keys.remove(row.key());
             if (keys.isEmpty()) {
                 keysByTrack.remove(row.track());
             }
         }
-        return row;
     }
 }

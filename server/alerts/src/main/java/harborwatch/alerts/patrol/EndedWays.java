@@ -53,8 +53,8 @@ final class EndedWays {
     List<Ended> load() {
         var loaded = new ArrayList<Ended>();
         ListMultimap<Long, TableRow> waypoints =
-                Multimaps.index(tables.rows(Table.WAYS), row -> row.key().id());
-        for (TableRow row : List.copyOf(tables.rows(Table.ENDED_WAYS))) {
+                Multimaps.index(tables.copyOf(Table.WAYS), row -> row.key().id());
+        for (TableRow row : tables.copyOf(Table.ENDED_WAYS)) {
             var in = new ByteReader(row.payload());
             loaded.add(
                     row.key().part() == WHOLE

@@ -79,8 +79,8 @@ public final class RowShipping {
     public List<TableRow> takeIn(CellSet cells) {
         var rows = new ArrayList<TableRow>();
         int bytes = 0;
-        for (TableRow row : tables.rows()) {
-            if (bytes < MOST_BYTES && row.isInCell() && cells.contains(row.leaf())) {
+        for (TableRow row : tables.matching(any -> any.isInCell() && cells.contains(any.leaf()))) {
+            if (bytes < MOST_BYTES) {
                 rows.add(row);
                 bytes += row.bytes();
             }
@@ -92,7 +92,7 @@ public final class RowShipping {
     public SortedMap<Integer, List<TableRow>> takeStrays() {
         boolean isMapNew = checkedRevision != territory.revision();
         checkedRevision = territory.revision();
-        for (TableRow row : isMapNew ? tables.rows() : tables.changed()) {
+        for (TableRow row : isMapNew ? tables.matching(any -> homeOf(any) != territory.self()) : tables.changed()) {
             if (homeOf(row) != territory.self()) {
                 suspects.add(row.key());
             }
