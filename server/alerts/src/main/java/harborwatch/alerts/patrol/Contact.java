@@ -55,6 +55,8 @@ final class Contact {
     /** False while all its holds are of rules that only another edition can repeal. */
     boolean mayLapse = true;
 
+    int placeInLineup;
+
     Contact(long track) {
         pose = new Pose(track);
         whereabouts = new Whereabouts(pose);

@@ -1,12 +1,12 @@
 package harborwatch.alerts.patrol;
 
 import harborwatch.alerts.Table;
+import harborwatch.model.ById;
 import harborwatch.model.TableRow;
 import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackTable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's contacts. One that rules must remember anything of has a row on its track. */
 final class Contacts {
+    static final int FETCHED_AT_ONCE = 64;
+
     private static final int BEARINGS_A_UNIT = 32;
 
     private final Tables tables;
     private final Budget budget;
     private final Supplier<TrackTable> committed;
-    private final Long2ObjectMap<Contact> byTrack = new Long2ObjectOpenHashMap<>();
+    private final ById<Contact> byTrack = new ById<>();
+    private final @Nullable Object[] fetched = new Object[FETCHED_AT_ONCE];
+    private final Lineup lineup = new Lineup();
     private final Set<Contact> changed = new LinkedHashSet<>();
 
     Contacts(Tables tables, Supplier<TrackTable> committed, Budget budget) {
@@ -36,6 +40,25 @@ final class Contacts {
     @Nullable
     Contact find(long track) {
         return byTrack.get(track);
+    }
+
+    /**
+     * Brings the contacts of the next few of some rows into the processor's cache. A routine update costs little but its cache misses,
+     * and in short loops they overlap.
+     */
+    void fetch(TrackRows rows, IntArrayList some, int from) {
+        int count = Math.min(FETCHED_AT_ONCE, some.size() - from);
+        byTrack.find(rows, some.elements(), from, count, fetched);
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += fetched[i] instanceof Contact contact ? contact.judgedIdentity + (contact.isBelieved ? 1 : 0) : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            if (fetched[i] instanceof Contact contact) {
+                read += contact.pose.fetch() + contact.whereabouts.fetch() + contact.way.size();
+            }
+        }
+        byTrack.fetched += read;
     }
 
     /** False once its track has ended or left. */
@@ -66,8 +89,19 @@ final class Contacts {
         if (kept != null) {
             contact.decode(kept.payload());
         }
-        byTrack.put(track, contact);
+        leaveLineup(byTrack.put(track, contact));
+        lineup.add(contact);
         return contact;
+    }
+
+    void update(Contact contact, TrackRows rows, int row) {
+        contact.update(rows, row);
+        lineup.follow(contact);
+    }
+
+    /** Whether any may be the object of an ended track's last update. */
+    boolean anyMayHaveBeen(Pose then) {
+        return lineup.anyMayHaveBeen(then, budget);
     }
 
     /** Takes in those of some rows that are contacts'. */
@@ -88,11 +122,11 @@ final class Contacts {
 
     /** Its row has left with it, or is deleted later. */
     void release(long track) {
-        byTrack.remove(track);
+        leaveLineup(byTrack.remove(track));
     }
 
     void delete(Contact contact) {
-        byTrack.remove(contact.pose.track);
+        release(contact.pose.track);
         changed.remove(contact);
         tables.delete(keyOf(contact.pose.track));
     }
@@ -110,6 +144,12 @@ final class Contacts {
             }
         }
         changed.clear();
+    }
+
+    private void leaveLineup(@Nullable Contact contact) {
+        if (contact != null) {
+            lineup.remove(contact);
+        }
     }
 
     private static TableRow.Key keyOf(long track) {

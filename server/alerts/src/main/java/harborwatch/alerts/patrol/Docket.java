@@ -21,7 +21,6 @@ final class Docket {
     private static final int STEADY_UPDATES = 10;
 
     private static final long COST_OF_A_WAYPOINT = 10;
-    private static final int CONTACTS_A_UNIT = 4;
 
     private final Contacts contacts;
     private final Ways ways;
@@ -70,7 +69,8 @@ final class Docket {
     void catchUp() {
         while (!ended.isEmpty() && !budget.isSpent()) {
             Ended over = ended.remove();
-            boolean isDouble = over.doubt() != Doubt.NONE && wasADouble(over.contact());
+            // A stray double ends without being merged. The track that it lay on has the alerts.
+            boolean isDouble = over.doubt() != Doubt.NONE && contacts.anyMayHaveBeen(over.contact().pose);
             List<Pose> left = isDouble
                     ? List.of()
                     : over.way()
@@ -105,7 +105,7 @@ final class Docket {
         Pose pose = contact.pose;
         boolean hasMoved =
                 pose.timeMs != rows.time(row) || pose.latE7 != rows.latE7(row) || pose.lonE7 != rows.lonE7(row);
-        contact.update(rows, row);
+        contacts.update(contact, rows, row);
         contact.isBelieved &= rows.isUnconfirmed(row);
         boolean mayJudge = rows.status(row) == Status.LIVE || contact.isBelieved;
         // Waiting costs far more than a routine update does, so a queue that held those too would never get shorter.
@@ -175,12 +175,6 @@ final class Docket {
         return !over.way.isEmpty()
                 && (over.whereabouts.lastJudged() != null
                         || over.way.getLast().doubt().updates() >= STEADY_UPDATES);
-    }
-
-    /** A stray double ends without being merged. The track that it lay on has the alerts. */
-    private boolean wasADouble(Contact over) {
-        budget.spend(contacts.all().size() / CONTACTS_A_UNIT);
-        return contacts.all().stream().anyMatch(other -> other.pose.mayHaveBeen(over.pose));
     }
 
     private void callIfDue(Contact contact) {

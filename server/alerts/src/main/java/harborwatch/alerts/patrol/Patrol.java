@@ -13,6 +13,7 @@ import harborwatch.model.Tables;
 import harborwatch.model.TrackRows;
 import harborwatch.model.TrackedObservations;
 import harborwatch.model.alert.Cause;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -78,7 +79,7 @@ public final class Patrol {
         endedWays = new EndedWays(shard, tables, contacts, ways);
         bearers = new Bearers(shard, tables, contacts);
         docket = new Docket(contacts, ways, endedWays, bearers, judge, budget, alerter);
-        contacts.load(tables.rows(Table.CONTACTS));
+        contacts.load(tables.copyOf(Table.CONTACTS));
     }
 
     /** The one that the last step judged by. */
@@ -150,7 +151,7 @@ public final class Patrol {
             Table.RETIRED.forEach(table -> List.copyOf(tables.rows(table)).forEach(row -> tables.delete(row.key())));
         }
         contacts.load(tables.arrived());
-        docket.load(isFirst ? tables.rows(Table.WAYS) : tables.arrived());
+        docket.load(isFirst ? tables.copyOf(Table.WAYS) : tables.arrived());
         if (!book.has(Cause.COLLISION) && !book.has(Cause.MEET)) {
             pairs = null;
         } else if (pairs == null) {
@@ -225,10 +226,17 @@ public final class Patrol {
             }
         }
         docket.catchUp();
+        var shown = new IntArrayList(changes.size());
         for (int row = 0; row < changes.size(); row++) {
             if (!changes.status(row).isFinal() && changes.wasEverShown(row)) {
-                docket.take(changes, row);
+                shown.add(row);
             }
+        }
+        for (int i = 0; i < shown.size(); i++) {
+            if (i % Contacts.FETCHED_AT_ONCE == 0) {
+                contacts.fetch(changes, shown, i);
+            }
+            docket.take(changes, shown.getInt(i));
         }
         docket.catchUp();
     }

@@ -188,7 +188,7 @@ public final class Pose {
         double passedS = (timeMs - then.timeMs) / 1e3;
         double nearM = marginM() + then.marginM();
         double reachM = nearM + speedMps() * Math.abs(passedS);
-        if (timeMs == 0 || LEAST_METRES_NORTH_AN_E7 * Math.abs((double) latE7 - then.latE7) > reachM) {
+        if (timeMs == 0 || then.isOutOfReachOf(latE7, reachM)) {
             return false;
         }
         if (identity != Identity.NONE && then.identity != Identity.NONE) {
@@ -197,6 +197,15 @@ public final class Pose {
         S2Point up = position();
         S2Point was = S2Point.sub(Globe.inSpace(up), Globe.level(up, eastMps * passedS, northMps * passedS));
         return then.identity == Identity.NONE && was.getDistance(Globe.inSpace(then.position())) <= nearM;
+    }
+
+    boolean isOutOfReachOf(double otherLatE7, double reachM) {
+        return LEAST_METRES_NORTH_AN_E7 * Math.abs(otherLatE7 - latE7) > reachM;
+    }
+
+    /** Reads from each of its cache lines: see {@link Contacts#fetch}. */
+    long fetch() {
+        return track + latE7 + (identityText == null ? 0 : 1);
     }
 
     /** Never less than the distance, and far cheaper. */

@@ -241,6 +241,11 @@ final class Whereabouts {
         return clearMs;
     }
 
+    /** Reads from each of its cache lines: see {@link Contacts#fetch}. */
+    long fetch() {
+        return lastMs + (book == null ? 0 : 1);
+    }
+
     int bearingCount() {
         return bearings.length;
     }

@@ -19,6 +19,7 @@ import harborwatch.model.Identity;
 import harborwatch.model.Kind;
 import harborwatch.model.TrackRows;
 import harborwatch.model.alert.Cause;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -393,6 +394,48 @@ final class EvidenceTest {
         stray.identity = ship.identity;
         stray.flags = TrackRows.FLAG_UNCONFIRMED;
         lookout.runUntil(24, 2, second -> stray.hasEnded = second == 24);
+
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    void hundredsOfDoublesThatEndTogetherInAFullShardHoldUpNoAlert() {
+        order(Cause.ENTER, Map.of());
+        ship.eastM = 60_000;
+        var doubles = new ArrayList<Track>();
+        for (int i = 0; i < 10_000; i++) {
+            Track other = lookout.track();
+            other.northM = 60_000 + 100 * i;
+            if (i % 10 == 0) {
+                Track stray = lookout.track();
+                stray.identity = other.identity;
+                stray.northM = other.northM;
+                stray.flags = TrackRows.FLAG_UNCONFIRMED;
+                doubles.add(stray);
+            }
+        }
+        lookout.runUntil(22, 2, _ -> {});
+        doubles.forEach(stray -> stray.hasEnded = true);
+        ship.eastM = 0;
+        lookout.runUntil(24, 2, _ -> {});
+
+        assertAlerts(1, 1);
+    }
+
+    @Test
+    void aDoubleIsComparedWithWhereItsShipIsNowWhateverTracksHaveEndedMeanwhile() {
+        order(Cause.ENTER, Map.of());
+        ship.eastM = 60_000;
+        Track moving = lookout.track();
+        Track stray = lookout.track();
+        stray.identity = moving.identity;
+        stray.flags = TrackRows.FLAG_UNCONFIRMED;
+        lookout.runUntil(24, 2, second -> {
+            moving.northM = 500 * second;
+            stray.northM = moving.northM;
+            ship.hasEnded = second >= 6;
+            stray.hasEnded = second == 24;
+        });
 
         assertAlerts(1, 1);
     }

@@ -1,6 +1,7 @@
 package harborwatch.picture.view;
 
 import harborwatch.model.Bbox;
+import harborwatch.model.ById;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Names;

@@ -1,5 +1,6 @@
 package harborwatch.picture.view;
 
+import harborwatch.model.ById;
 import harborwatch.model.RowBlock;
 import harborwatch.model.RowPicker;
 import harborwatch.model.TrackRows;
