@@ -1,12 +1,17 @@
-# At 400,000 reports a second, nodes pause for up to half a second near their fiftieth second
+# Every thirty seconds, all of a busy cluster's checkpoints come together and hold up its commits
 
-- State: open
+- State: fixed
 - Kind: stalls
 - Found by: a review of the records
-- Test: `CheckpointScheduleTest.logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval`
+- Test: `CheckpointScheduleTest.logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval`, `CheckpointScheduleTest.logsThatALoadHasMadeWriteTogetherGoBackToTheirOwnMoments`
 
-See [the runs](../cost-of-0.12.0.md#the-pause-in-second-50). The test shows the likely cause, which no trial has confirmed: all of a node's logs write their checkpoints within a third of the interval.
+**How it showed.** At 400,000 reports a second, nodes [paused for up to half a second](../cost-of-0.12.0.md#the-pause-in-second-50) near their fiftieth second. In the national service, sixty replicas wrote 2 GB of checkpoints
+within two seconds, and a log's own write then took up to 0.58 s.
 
-**Tried:** a node began its checkpoints at least 2.2 s apart, where nine had come within 6 s. One node with twelve shards on five cores took 400,000 a second for 70 s, once with the change and once without.
-Its heap grew to 3.2 GB either way, and its longest collection took 75 ms with it and 62 without. So the pause did not show, and the checkpoints are not what makes the heap grow. The change was left out.
-The pause may need a host that is slow to supply new pages.
+**The cause.** Each replica counted its interval from its last checkpoint, and the first ones all fell within a third of it. A rise in the load made all write early at once, which put them in step for good.
+
+**The fix.** Each replica has its own moment in the interval, and goes back to it. The most in two seconds fell to between 0.55 and 0.79 GB.
+
+**What that did not cure.** Single writes still took up to 0.6 s, on a disk that six nodes shared and a host that was busy. So it is not shown that this was the whole cause of the pause.
+
+**A wrong guess** was that checkpoints make the heap grow. One node that began its checkpoints at least 2.2 s apart grew to 3.2 GB as before.
