@@ -33,7 +33,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [bearings-dropped-below-limit](bearings-dropped-below-limit.md) | `/v1/bearings` drops sensors before there are 500 | fixed |
 | [blank-founders-start-afresh](blank-founders-start-afresh.md) | Two blank founders of a grown cluster started a second history, which the cluster then served | fixed |
 | [casualty-expires-without-archive](casualty-expires-without-archive.md) | With no archive, a casualty's observations expire with all others | fixed |
-| [casualtys-neighbours-expire](casualtys-neighbours-expire.md) | With no archive, a casualty's trail and the ships around it can expire within 40 minutes | **open** |
+| [casualtys-neighbours-expire](casualtys-neighbours-expire.md) | With no archive, the record of a ship that ran a casualty down could expire within 40 minutes | fixed |
 | [checkpoint-miscounts-its-minutes](checkpoint-miscounts-its-minutes.md) | A checkpoint could count one minute of history more than it held, and be unreadable with a sound checksum | fixed |
 | [clock-step-wipes-history](clock-step-wipes-history.md) | Clocks that were slow for a moment made a full disk budget delete the newest observations | fixed |
 | [closed-alerts-lost-without-archive](closed-alerts-lost-without-archive.md) | With no archive, a shard's closed alerts beyond 20,000 are lost, and beyond 60,000 also to a webhook that was down | fixed |
@@ -53,7 +53,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [expired-report-saved-after-clock-step](expired-report-saved-after-clock-step.md) | A report that was refused for good as `expired` was saved after the clocks stepped back | fixed |
 | [false-calls-end-distress-holds](false-calls-end-distress-holds.md) | After 9,000 false calls real distress got no hold, and releasing holds made no room | fixed |
 | [false-vouch-revives-tracks](false-vouch-revives-tracks.md) | After a vouch for disks that were in fact old copies, tracks that had since ended or been merged come back under their ids | **open** |
-| [flood-costs-unacknowledged-casualty](flood-costs-unacknowledged-casualty.md) | With no archive, a flood of false distress can cost a casualty part of her record until she is acknowledged | **open** |
+| [flood-costs-unacknowledged-casualty](flood-costs-unacknowledged-casualty.md) | With no archive, a casualty whose call comes amid a flood of false distress can lose part of her record until she is acknowledged | **open** |
 | [flood-of-calls-costs-a-casualtys-record](flood-of-calls-costs-a-casualtys-record.md) | With no archive, a flood of false distress costs a real casualty its record | fixed |
 | [forgotten-shard-overwritten-after-vouch](forgotten-shard-overwritten-after-vouch.md) | After a vouch for a disk from before a node was added, that node's shard is deleted when it returns | fixed |
 | [forwarder-loses-fresh-reports](forwarder-loses-fresh-reports.md) | A forwarder that sends each ship's last AIS report lost fresh ones in every batch | fixed |
@@ -78,7 +78,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [names-kept-for-fewer-ships](names-kept-for-fewer-ships.md) | The names of only about 65,000 ships were kept, where 100,000 are promised | fixed |
 | [new-destination-erases-imo](new-destination-erases-imo.md) | Posting a ship's new destination erases its IMO number and draught | fixed |
 | [newer-disk-returns-after-rewind](newer-disk-returns-after-rewind.md) | After all of a log's disks go back in time, a newer disk that is put back stops a shard, or throws out what has been saved since | fixed |
-| [notes-are-lost-after-two-new-ids](notes-are-lost-after-two-new-ids.md) | A nameless ship that gets a new id in each of two outages no longer leads to the notes on her first | **open** |
+| [notes-are-lost-after-two-new-ids](notes-are-lost-after-two-new-ids.md) | A nameless ship that got a new id in each of two outages no longer led to the notes on her first | fixed |
 | [notes-are-lost-with-formerly](notes-are-lost-with-formerly.md) | A nameless ship that gets a new id after an outage lost an officer's notes within minutes | fixed |
 | [notes-erase-deeds-despite-archive](notes-erase-deeds-despite-archive.md) | An officer could erase everybody's deeds in seconds, even with a healthy archive | fixed |
 | [old-release-restores-unreadable-zone](old-release-restores-unreadable-zone.md) | 0.12.0 restores a newer backup, but cannot read a zone whose exceptions were edited | fixed |
@@ -93,7 +93,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [remade-shard-overwrites-first](remade-shard-overwrites-first.md) | A shard that was made again after a vouch deleted the only copy of the first | fixed |
 | [repeated-note-dropped-after-merge](repeated-note-dropped-after-merge.md) | After two alerts are merged, a second note with the same words is confirmed and dropped | fixed |
 | [replaced-node-takes-overflow-along](replaced-node-takes-overflow-along.md) | With no archive, replacing a lone node lost the older half of the audit log | fixed |
-| [replacing-a-node-mid-upgrade-loses-overflow](replacing-a-node-mid-upgrade-loses-overflow.md) | With no archive, replacing a lone node in the middle of an upgrade from 0.14.0 can lose the older audit log | **open** |
+| [replacing-a-node-mid-upgrade-loses-overflow](replacing-a-node-mid-upgrade-loses-overflow.md) | With no archive, replacing a lone node by one of 0.14.0 could lose the older audit log | fixed |
 | [restart-ends-wait-after-old-disks](restart-ends-wait-after-old-disks.md) | If nodes that booted from old disks were restarted while a shard waited for the others, ships could stay on two shards and be misplaced | fixed |
 | [restart-reports-damage](restart-reports-damage.md) | A plain restart before a log's first checkpoint warns of damage, and leaves a folder to delete | fixed |
 | [restore-beside-backup-cannot-finish](restore-beside-backup-cannot-finish.md) | A restore that overlapped a scheduled backup failed, and could not be run again | fixed |
@@ -122,7 +122,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [shorter-retention-deletes-deeds-at-once](shorter-retention-deletes-deeds-at-once.md) | One node's shorter retention deleted the archived audit log within a minute | fixed |
 | [slow-boot-before-going-back](slow-boot-before-going-back.md) | A boot with a slow clock before `finalize` can leave 0.12.0 unable to tell two histories apart, if the cluster then goes back | fixed |
 | [slow-boot-clock-loses-saved](slow-boot-clock-loses-saved.md) | After a boot with slow clocks, one returning disk threw out saved observations, or stopped a shard | fixed |
-| [slow-feed-misdates-outage](slow-feed-misdates-outage.md) | A feed with a slow clock that starts during an outage stores the outage's positions with that clock's times | **open** |
+| [slow-feed-misdates-outage](slow-feed-misdates-outage.md) | A feed with a slow clock that started during an outage stored the outage's positions with that clock's times | fixed |
 | [smaller-cluster-drops-restored-alerts](smaller-cluster-drops-restored-alerts.md) | A restore into a cluster with fewer shards succeeded, and then deleted the closed alerts beyond 20,000 a shard | fixed |
 | [term-without-checksum](term-without-checksum.md) | A flipped bit in a replica's stored term is believed | fixed |
 | [two-boots-can-share-an-era](two-boots-can-share-an-era.md) | Until an upgrade from 0.12.0 is finalized, two boots from the same old disks have their histories joined once in ten thousand | fixed |
@@ -235,6 +235,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [frozen-node-delays-call](frozen-node-delays-call.md) | A frozen node can delay a call without a position by 15 s | fixed |
 | [full-audit-room-refuses-mayday](full-audit-room-refuses-mayday.md) | An officer whose room in the audit log was full could not enter a MAYDAY | fixed |
 | [full-spool-drops-call-in-silence](full-spool-drops-call-in-silence.md) | On a full disk a feed's waiting call is not spooled, and a restart loses it in silence | fixed |
+| [future-distress-raises-nothing](future-distress-raises-nothing.md) | Distress from a sender with a fast clock was refused as `future`, and raised no alert | fixed |
 | [hours-old-call-raised-as-new](hours-old-call-raised-as-new.md) | An old call or cancellation without a position counted as new, whatever its age | fixed |
 | [identified-casualty-cannot-cancel](identified-casualty-cannot-cancel.md) | Once a supervisor has corrected a casualty's identity, no cancellation ends its alarm | fixed |
 | [identify-lets-stranger-cancel](identify-lets-stranger-cancel.md) | After a supervisor has identified a ship, another craft's cancellation ends its alarm | fixed |
@@ -272,7 +273,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [mayday-shows-the-pan-pans-words](mayday-shows-the-pan-pans-words.md) | A MAYDAY shows the words of the PAN-PAN before it | fixed |
 | [mayday-text-dropped](mayday-text-dropped.md) | A MAYDAY text is dropped if it holds a word such as DRILL, RECEIVED or RELAY | fixed |
 | [mayday-with-new-words-stays-silent](mayday-with-new-words-stays-silent.md) | A call with new words of trouble does not sound an acknowledged alert | fixed |
-| [merge-that-ends-across-an-edge-keeps-pan-pan](merge-that-ends-across-an-edge-keeps-pan-pan.md) | If a wrong merge ends with the two boats on two shards, one's PAN-PAN stays on the other | **open** |
+| [merge-that-ends-across-an-edge-keeps-pan-pan](merge-that-ends-across-an-edge-keeps-pan-pan.md) | If a wrong merge ended with the two boats on two shards, one's PAN-PAN stayed on the other | fixed |
 | [merged-ship-in-distress-is-live-twice](merged-ship-in-distress-is-live-twice.md) | A merged ship that signalled distress was two live tracks with one MMSI | fixed |
 | [merged-tracks-merge-two-maydays](merged-tracks-merge-two-maydays.md) | Two MAYDAYs that officers entered for two boats become one if the tracker merges their tracks | fixed |
 | [missed-scans-leave-mayday-behind](missed-scans-leave-mayday-behind.md) | A nameless casualty that scans missed for 20 s sailed on with no alarm | fixed |
@@ -536,7 +537,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [new-log-stalls-with-two-of-three](new-log-stalls-with-two-of-three.md) | A new shard stalled with two of three nodes up, if one was paused as it began | fixed |
 | [new-shard-never-starts](new-shard-never-starts.md) | If a node fails while another is added, a new shard never starts and every read gets 503 | fixed |
 | [new-shard-waits-for-dead-node](new-shard-waits-for-dead-node.md) | If one node died and another restarted as shards were added, a shard never started, and reads got 503 | fixed |
-| [nginx-keeps-using-cut-off-node](nginx-keeps-using-cut-off-node.md) | Behind the example for nginx, a third or more of calls get 503 while one node is cut off | **open** |
+| [nginx-keeps-using-cut-off-node](nginx-keeps-using-cut-off-node.md) | Behind the example for nginx, a third or more of calls get 503 while one node is cut off | fixed |
 | [no-picture-without-controller](no-picture-without-controller.md) | While most of the controller's replicas are down, no node serves reports, distress or the picture, though most nodes may be up | fixed |
 | [node-falters-at-its-limit-of-tracks](node-falters-at-its-limit-of-tracks.md) | A small node at its limit of tracks pauses for up to a second, and has run out of memory | **open** |
 | [one-list-read-kills-node](one-list-read-kills-node.md) | One read of the watch lists ends a node, for lack of memory | fixed |
@@ -546,7 +547,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
 | [pause-as-checkpoints-come-together](pause-as-checkpoints-come-together.md) | At 400,000 reports a second, nodes pause for up to half a second near their fiftieth second | **open** |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
-| [precompile-overfills-port-machine](precompile-overfills-port-machine.md) | `precompile` needs more than a port's machine's 4 GiB, and can get the node beside it killed | **open** |
+| [precompile-overfills-port-machine](precompile-overfills-port-machine.md) | `precompile` needed more than a port's machine's 4 GiB, and could get the node beside it killed | fixed |
 | [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
 | [ready-behind-mtu-hole](ready-behind-mtu-hole.md) | A node that could not receive large packets said that it was ready, and answered every post with 503 | fixed |
 | [ready-with-full-disks](ready-with-full-disks.md) | /readyz says ready while full disks let nothing be saved | fixed |
@@ -555,9 +556,10 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [remove-hangs-on-cut-off-node](remove-hangs-on-cut-off-node.md) | `remove` and `drain` waited for good, and called healthy nodes down, if the node that they asked was cut off | fixed |
 | [restart-after-site-loss-stops-shards](restart-after-site-loss-stops-shards.md) | After a site was lost, a plain restart stopped half the shards, while `/readyz` said ready | fixed |
 | [resting-shard-asked-of-frozen-node](resting-shard-asked-of-frozen-node.md) | After two nodes froze, a reader could wait a second longer for a shard that has no cells | fixed |
+| [returning-node-starves-its-neighbour](returning-node-starves-its-neighbour.md) | A node's return had a healthy node on the same machine called slow, and all workers went to the third | fixed |
 | [search-freezes-views](search-freezes-views.md) | Officers who typed in the search box put every view on their node seconds behind | fixed |
 | [sensor-health-fails-in-mixed-cluster](sensor-health-fails-in-mixed-cluster.md) | While 0.10.0 ran beside a later release, sensors' health failed on every node | fixed |
-| [service-drops-every-pod](service-drops-every-pod.md) | In Kubernetes, nearly full disks shut out every client, even calls of distress | **open** |
+| [service-drops-every-pod](service-drops-every-pod.md) | In Kubernetes, nearly full disks shut out every client, even calls of distress | fixed |
 | [shared-disk-stall-is-late](shared-disk-stall-is-late.md) | When all disks stand still for over 4 s, reports that waited are saved and published late | **open** |
 | [site-loss-between-two-promotions](site-loss-between-two-promotions.md) | A site that is lost just as a moving shard has four voters, two of them there, stops that shard until it returns | fixed |
 | [site-loss-while-growing-stops-shard](site-loss-while-growing-stops-shard.md) | While a cluster grows from three copies to five, losing one site can stop a shard | fixed |
@@ -727,7 +729,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [spoofed-ais-doubles-ships-under-radar](spoofed-ais-doubles-ships-under-radar.md) | Spoofed ships were live twice: under their names far away, and nameless at their echoes | fixed |
 | [stale-velocity-doubles-a-ship](stale-velocity-doubles-a-ship.md) | A long ship that repeats an old course is live twice, at her antenna and at her echo | fixed |
 | [stalled-ais-link-doubles-ships](stalled-ais-link-doubles-ships.md) | After a link stalls, a feed dates the backlog as new, and moving ships are shown twice | fixed |
-| [steadily-late-ship-is-never-shown](steadily-late-ship-is-never-shown.md) | A ship under way whose fixes are steadily 6 s or more later than the rest of her sensor's is never live, and can leave the screen | **open** |
+| [steadily-late-ship-is-never-shown](steadily-late-ship-is-never-shown.md) | A ship under way whose fixes were steadily 6 s or more later than the rest of her sensor's was never live, and could leave the screen | fixed |
 | [steady-ships-lose-ids-in-an-outage](steady-ships-lose-ids-in-an-outage.md) | After a minute's outage, about one steady nameless ship in ten still gets a new id, and in two runs with 60,000 objects all did | **open** |
 | [stopped-shard-still-doubles-some](stopped-shard-still-doubles-some.md) | A casualty, or a craft in a crowd, that sails out of a stopped shard can be live twice | **open** |
 | [stray-flight-lives-on-clutter](stray-flight-lives-on-clutter.md) | A nameless track that has left its aircraft for other plots can stay live for over 10 s, miles from the right one | **open** |
@@ -764,7 +766,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [c4-json-swamps-event-loops](c4-json-swamps-event-loops.md) | Plain JSON at many times capacity can swamp three nodes that share one core | fixed |
 | [cell-moves-on-narrow-links-are-late](cell-moves-on-narrow-links-are-late.md) | Moving many cells over links that have only 15% to spare delays reports by over 3 s | fixed |
 | [cold-cluster-is-late-on-a-starved-host](cold-cluster-is-late-on-a-starved-host.md) | A new national cluster may publish late while its machines lose much of their CPU | **open** |
-| [distress-in-a-large-body-waits-its-turn](distress-in-a-large-body-waits-its-turn.md) | In a flood, distress in a body of over 32 KiB waits behind its sender's other large bodies | **open** |
+| [distress-in-a-large-body-waits-its-turn](distress-in-a-large-body-waits-its-turn.md) | In a flood, distress in a body of over 32 KiB waits behind its sender's other large bodies | fixed |
 | [e1-gzip-streams-lag-in-flood](e1-gzip-streams-lag-in-flood.md) | When a flood meets a storm's flush, compressed streams can fall 11 s behind | fixed |
 | [e10-report-in-doubt-saved-late](e10-report-in-doubt-saved-late.md) | After a pause in a flood, a report of unknown outcome can be saved 10 s after it was first sent | fixed |
 | [e11-large-cluster-late-in-overload](e11-large-cluster-late-in-overload.md) | A large cluster that is overloaded can take up to 10 s to publish accepted reports | fixed |
@@ -791,11 +793,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
 | [overload-bounds-hold-for-most-seeds](overload-bounds-hold-for-most-seeds.md) | In some simulated overloads, over 1% of reports are left in doubt, or a takeover refuses some | **open** |
+| [packet-after-a-refusal-has-a-long-deadline](packet-after-a-refusal-has-a-long-deadline.md) | A packet that was sent just after a refusal could get a calm cluster's deadline | fixed |
 | [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
 | [queue-after-a-fault-is-called-overload](queue-after-a-fault-is-called-overload.md) | Reports that have waited 3 s through a fault can be refused as `overload` by a worker with time for them | **open** |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
-| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | **open** |
+| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | fixed |
+| [resends-through-a-balancer-can-be-late](resends-through-a-balancer-can-be-late.md) | If a node dies in an overload, what sensors resend through a balancer can be refused, and saved over 3 s after its first attempt | **open** |
 | [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can warm up for minutes, or be given work too soon | **open** |
 | [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
 | [screens-scatter-at-scale](screens-scatter-at-scale.md) | With 500 screens and 1,000,000 reports a second, screens scatter over the nodes and fall up to 11 s behind | **open** |
@@ -807,7 +811,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
 | [sudden-crowd-is-refused](sudden-crowd-is-refused.md) | A sudden harbor of 20,000 has nearly half its reports refused | fixed |
 | [untraced-refusals-and-slowness](untraced-refusals-and-slowness.md) | A steady sender has been refused beside many readers, and a healthy node has called itself slow | **open** |
-| [window-is-no-bound](window-is-no-bound.md) | Short of CPU, a gateway takes on more than its workers can refuse in time, and reports take up to 23 s | **open** |
+| [window-is-no-bound](window-is-no-bound.md) | Short of CPU, a gateway takes on more than its workers can refuse in time, and reports take up to 23 s | fixed |
 | [worker-holds-500000-tracks](worker-holds-500000-tracks.md) | A worker refuses new objects past 500,000 tracks, about 2 GB, where the aim is 3 GB | fixed |
 
 ## Zones and rules
@@ -978,8 +982,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [passages-miss-a-few-craft](passages-miss-a-few-craft.md) | *Who was here?* and playback miss a craft in about one random query in 800 | fixed |
 | [passages-miss-fast-craft](passages-miss-fast-craft.md) | Playback and "Who was here?" missed a craft whose positions lay over 3 km from the area that it crossed | fixed |
 | [passages-miss-ships-between-reports](passages-miss-ships-between-reports.md) | "Who was here?" missed ships that did not report within the period | fixed |
+| [paused-successor-repeats-records](paused-successor-repeats-records.md) | A new stream repeated the records that a successor had shown just before it paused | fixed |
 | [playback-and-files-differ-between-reports](playback-and-files-differ-between-reports.md) | Playback, the incident's player and the exports disagree about ships between two reports | fixed |
-| [playback-by-identity-stops-unannounced](playback-by-identity-stops-unannounced.md) | A playback by identity can leave out tracks beyond 1,000 a quarter of an hour, and not say so | **open** |
+| [playback-by-identity-stops-unannounced](playback-by-identity-stops-unannounced.md) | A playback by identity could leave out tracks beyond 1,000 a quarter of an hour, and not say so | fixed |
 | [playback-claims-expired-trails](playback-claims-expired-trails.md) | Playback claimed a time whose trails some shards had dropped | fixed |
 | [playback-drops-ship-ended-later](playback-drops-ship-ended-later.md) | Playback dropped a ship that had been on the screen, once its track had ended | fixed |
 | [playback-forgets-old-names](playback-forgets-old-names.md) | Playback lacks a craft's name of the time once it has been renamed over twenty times since | fixed |
@@ -999,7 +1004,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [put-back-copy-doubles-counts](put-back-copy-doubles-counts.md) | After a missing object was put back, archived tracks counted every report twice | fixed |
 | [read-by-id-skips-the-barrier](read-by-id-skips-the-barrier.md) | A read by id can give an older version than a client has seen, at a node that is just hearing of the track | fixed |
 | [replaced-archive-hides-lost-alerts](replaced-archive-hides-lost-alerts.md) | Once a lost archive was replaced, the closed alerts that only it had were missing with no gap | fixed |
-| [restarted-node-cuts-bearings-in-silence](restarted-node-cuts-bearings-in-silence.md) | A restarted node lists only 16 of a sensor's bearings, and does not say that there were more | **open** |
+| [restarted-node-cuts-bearings-in-silence](restarted-node-cuts-bearings-in-silence.md) | A restarted node listed only 16 of a sensor's bearings, and did not say that there were more | fixed |
 | [restarted-node-lacks-bearings](restarted-node-lacks-bearings.md) | A node that had been down showed none of the bearings that came meanwhile | fixed |
 | [restore-after-rewind-omits-ships](restore-after-rewind-omits-ships.md) | A backup that spanned a return to old disks played the minutes after it wrongly, and named no gap | fixed |
 | [restore-gap-misses-late-reports](restore-gap-misses-late-reports.md) | A restored cluster claimed the 30 s before its backup as whole, but lacked the late reports of that time | fixed |
@@ -1052,7 +1057,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changed the console's buttons only after a reload | fixed |
 | [closed-call-shown-as-cancelled](closed-call-shown-as-cancelled.md) | An open log said that a call was cancelled when a colleague had only closed it | fixed |
 | [colleague-is-not-told-of-a-change](colleague-is-not-told-of-a-change.md) | An officer is not told when their sector is deleted, or when an End is undone | **open** |
-| [console-discards-unfinished-work](console-discards-unfinished-work.md) | The console can discard a half-typed MAYDAY, a note or a drawn zone | **open** |
+| [console-discards-unfinished-work](console-discards-unfinished-work.md) | The console could discard a half-typed MAYDAY, a note or a drawn zone | fixed |
 | [console-export-denies-gap](console-export-denies-gap.md) | After a restore, the console's export said that all observations were kept | fixed |
 | [console-misleads-in-small-ways](console-misleads-in-small-ways.md) | Some of the console's lists, exports and messages mislead | **open** |
 | [console-playback-needs-archive](console-playback-needs-archive.md) | While the archive was down, the console could not play back even the last five minutes | fixed |
@@ -1061,7 +1066,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [drone-serial-swallows-next-identity](drone-serial-swallows-next-identity.md) | A drone's serial swallowed the IMO number pasted after it, and the page said "Saved." | fixed |
 | [ended-ship-looks-silent](ended-ship-looks-silent.md) | A ship that a supervisor ended looks as if she had fallen silent, and search misses "IMO: 9321483" | fixed |
 | [exercise-differs-from-its-incident](exercise-differs-from-its-incident.md) | An incident that is run as an exercise differs from what the console showed, and does not say so | **open** |
-| [exports-of-an-exercise-look-real](exports-of-an-exercise-look-real.md) | Nothing that is exported from an exercise says that it was one | **open** |
+| [exports-of-an-exercise-look-real](exports-of-an-exercise-look-real.md) | Nothing that was exported from an exercise said that it was one | fixed |
 | [fix-goes-with-lone-bearing](fix-goes-with-lone-bearing.md) | A fix goes when one direction finder reports again alone | fixed |
 | [follow-in-playback-hides-controls](follow-in-playback-hides-controls.md) | Follow in playback replaces the controls with "Loading…" every two seconds | fixed |
 | [geojson-import-misreads-files](geojson-import-misreads-files.md) | Importing GeoJSON says "Saved." for nothing, misreads usual files, and replaces rules unasked | fixed |
@@ -1081,7 +1086,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [notes-ignore-undone-corrections](notes-ignore-undone-corrections.md) | After a merge or an End was undone, a boat's note was on the other ship, or gone | fixed |
 | [null-rules-stop-areas](null-rules-stop-areas.md) | Editing a zone whose `rules` were null stopped the console's whole Areas panel | fixed |
 | [old-node-ignores-if-match](old-node-ignores-if-match.md) | During an upgrade, a node of 0.12.0 saves a zone despite a stale `If-Match` | fixed |
-| [other-name-freezes-console](other-name-freezes-console.md) | A console that was opened under another name of its node, such as the full one, never leaves that node when it dies | **open** |
+| [open-console-never-uses-added-nodes](open-console-never-uses-added-nodes.md) | An open console never moves to a node that was added after it was loaded | **open** |
+| [other-name-freezes-console](other-name-freezes-console.md) | A console that was opened under another name of its node, such as the full one, never left that node when it died | fixed |
 | [panel-live-while-picture-frozen](panel-live-while-picture-frozen.md) | The selected ship's panel said Live under the warning of a frozen picture | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
@@ -1104,8 +1110,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [track-notes-lost-by-a-click](track-notes-lost-by-a-click.md) | One click deletes a colleague's note, typing is wiped, and a note shows on a namesake | fixed |
 | [typed-radius-loses-its-point](typed-radius-loses-its-point.md) | A zone's radius that was typed as 185.2 was saved as 2185 | fixed |
 | [undo-cannot-settle-an-end](undo-cannot-settle-an-end.md) | Undo answers 503 for an End that was never carried out, and its row still says Ended | fixed |
-| [watch-list-misreads-pasted-rows](watch-list-misreads-pasted-rows.md) | A pasted watch list can gain a phone number, list a ship twice, or drop a mistyped MMSI in silence | **open** |
-| [watch-list-refuses-usual-columns](watch-list-refuses-usual-columns.md) | A pasted watch list is refused whole if it has a call sign, a row number or a date | **open** |
+| [watch-list-misreads-pasted-rows](watch-list-misreads-pasted-rows.md) | A pasted watch list can list a ship twice, or take a coast station's shortened MMSI for an IMO number | **open** |
+| [watch-list-refuses-usual-columns](watch-list-refuses-usual-columns.md) | A pasted watch list was refused whole if it had a call sign, a row number or a date | fixed |
 | [watch-list-takes-impossible-numbers](watch-list-takes-impossible-numbers.md) | A watch list saved an IMO number with a wrong check digit, and took an MMSI that had lost its zeros for one | fixed |
 | [who-was-here-takes-only-days](who-was-here-takes-only-days.md) | "Who was here?" takes only days and saved zones, and omits the time of leaving | fixed |
 | [zone-form-cannot-edit](zone-form-cannot-edit.md) | A zone with a fractional radius, or a space in an exception, cannot be edited | fixed |
@@ -1115,7 +1121,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | bug | what went wrong | state |
 | --- | --- | --- |
 | [a6-feed-gives-up-late-reports](a6-feed-gives-up-late-reports.md) | What a feed received in an outage of over 30 s never reached the record | fixed |
-| [added-nodes-are-never-used](added-nodes-are-never-used.md) | Running outputs, Java readers and open consoles never move to a node that was added after they started | **open** |
+| [added-nodes-are-never-used](added-nodes-are-never-used.md) | Running outputs and Java readers never moved to a node that was added after they started | fixed |
 | [aircraft-table-read-as-ships](aircraft-table-read-as-ships.md) | A table of aircraft was read as nameless ships | fixed |
 | [ais-backlog-held-until-late](ais-backlog-held-until-late.md) | After a reconnection, an AIS backlog under 30 s old was held until its first reports were late | fixed |
 | [ais-backlog-that-seconds-cannot-tell](ais-backlog-that-seconds-cannot-tell.md) | An untimed AIS backlog at the start of a link is dated whole minutes late if its seconds look like a live link's | unavoidable |
@@ -1217,7 +1223,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [recording-mixes-with-real-ships](recording-mixes-with-real-ships.md) | `feed` replays a recording among the real ships without asking | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
-| [restarted-output-leaves-distress-target](restarted-output-leaves-distress-target.md) | `nmea` and `asterix` never take back a target that went while they restarted | **open** |
+| [restarted-output-leaves-distress-target](restarted-output-leaves-distress-target.md) | `nmea` and `asterix` never took back a target that went while they restarted | fixed |
 | [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
 | [sbs-hour-late-after-summer-time](sbs-hour-late-after-summer-time.md) | A BaseStation link that was quiet while the clocks went back had all later reports refused as late | fixed |
@@ -1235,8 +1241,8 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [slow-plotter-shown-old-picture](slow-plotter-shown-old-picture.md) | A slow plotter is given a picture that is many rounds old | fixed |
 | [small-datagrams-never-read](small-datagrams-never-read.md) | A UDP source with small datagrams is never read, and nobody is told | fixed |
 | [small-gaps-in-file-and-datagram-fixes](small-gaps-in-file-and-datagram-fixes.md) | A heading such as "Longitude (°W)" is ignored, a GPS line hides SBS, and unended sentences are lost between datagrams | fixed |
-| [source-learns-its-outages](source-learns-its-outages.md) | A receiver that keeps failing is called silent later each time | **open** |
-| [source-with-no-ships-is-called-well](source-with-no-ships-is-called-well.md) | An AIS source that stops sending ships is called well while it sends its own position | **open** |
+| [source-learns-its-outages](source-learns-its-outages.md) | A receiver that kept failing was called silent later each time | fixed |
+| [source-with-no-ships-is-called-well](source-with-no-ships-is-called-well.md) | An AIS source that stopped sending ships was called well while it sent its own position | fixed |
 | [spare-gps-blinds-radar](spare-gps-blinds-radar.md) | A second GPS with no fix makes a radar's targets vanish | fixed |
 | [steadily-late-radar-link](steadily-late-radar-link.md) | A marine radar whose link is steadily over 5 s late from the start, with no satellite receiver's times on it, is dated by arrival | **open** |
 | [stopped-replay-passes-the-guard](stopped-replay-passes-the-guard.md) | A replay that had been stopped was let in among real traffic with no check | fixed |
@@ -1269,6 +1275,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [flaky-client-and-feed-tests](flaky-client-and-feed-tests.md) | Two tests of the clients fail now and then on a busy machine | fixed |
 | [flaky-console-test](flaky-console-test.md) | The console's browser test can fail on a busy machine | fixed |
 | [frozen-tracks-count-as-doubles](frozen-tracks-count-as-doubles.md) | While a shard is stopped, one of its frozen tracks can coast onto a neighbour, which the checker then counts as live twice | fixed |
+| [full-disk-test-hangs](full-disk-test-hangs.md) | A test of a store that cannot be written hung now and then | fixed |
 | [g1-modest-sender-test-loosened](g1-modest-sender-test-loosened.md) | The test of a modest sender was halved to 2,000 rows a second when it failed | fixed |
 | [g11-audit-blind-spots](g11-audit-blind-spots.md) | The outside audit did not judge distress, names, search, playback or the binary view, and passed over a store that it could not read back | fixed |
 | [g2-reopening-test-removed](g2-reopening-test-removed.md) | The test that areas reopen beside another sender's flood was removed when it failed | fixed |
@@ -1279,7 +1286,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [healthy-remove-sounds-like-fault](healthy-remove-sounds-like-fault.md) | A healthy `remove` said of each other node that it was waiting | fixed |
 | [node-help-crashes](node-help-crashes.md) | `harbor-watch node --help` crashed in the launcher | fixed |
 | [playback-loses-a-name](playback-loses-a-name.md) | The audit took a former name that had passed the stated limit for lost | fixed |
-| [port-forward-is-refused](port-forward-is-refused.md) | The manual's check of a Kubernetes cluster through `port-forward` cannot connect | **open** |
+| [port-forward-is-refused](port-forward-is-refused.md) | The manual's check of a Kubernetes cluster through `port-forward` cannot connect | fixed |
 | [power-cut-leaves-abandoned-folders](power-cut-leaves-abandoned-folders.md) | A power cut amid `add` or `drain` can leave `abandoned/` folders, though nothing was lost | **open** |
 | [read-only-root-stops-node](read-only-root-stops-node.md) | A node does not start if its folder or the temporary folder is read-only | fixed |
 | [row-deleted-as-cells-move-on-narrow-links](row-deleted-as-cells-move-on-narrow-links.md) | The simulation reported a lost row that its own keeper had deleted | fixed |
