@@ -156,6 +156,7 @@ public final class Gossip {
         Map<Integer, Member> members = copy.get().topology().members();
         Member self = members.get(peers.self());
         return self != null
+                && !self.peers().isEmpty()
                 && members.values().stream()
                         .filter(member -> member.id() != self.id()
                                 && nowMs - liveness.upSinceMs(member.id()) < LONGEST_START_MS
