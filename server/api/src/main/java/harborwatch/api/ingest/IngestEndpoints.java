@@ -30,6 +30,7 @@ import harborwatch.stream.gateway.Outcome;
 import harborwatch.stream.gateway.SenderQueues;
 import harborwatch.stream.gateway.SenderQueues.Turn;
 import harborwatch.stream.gateway.Windows;
+import harborwatch.stream.gateway.Windows.Patience;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -164,7 +165,7 @@ public final class IngestEndpoints implements Endpoints {
     private void awaitUpload(RoutingContext request, long bytes, BooleanSupplier isOver, Runnable receive) {
         Lane lane = laneOf(request, Params.takeBeginning(request));
         long sender = lane.of(Senders.idOf(request));
-        windows.notePatience(sender, asksForThinning(request));
+        windows.notePatience(sender, patienceOf(request, lane));
         queuesOf(request).add(sender, bytes * weightOf(request), isOver, turn -> {
             request.put(TURN, turn).put(TURN_AT_MS, windows.nowMs());
             request.addEndHandler(_ -> turn.release());
@@ -200,6 +201,10 @@ public final class IngestEndpoints implements Endpoints {
 
     private static boolean asksForThinning(RoutingContext request) {
         return request.request().headers().contains(Thinning.HEADER);
+    }
+
+    private static Patience patienceOf(RoutingContext request, Lane lane) {
+        return asksForThinning(request) ? Patience.FULL : lane == Lane.REPEATS ? Patience.SOME : Patience.USUAL;
     }
 
     private static long millisecondsIn(RoutingContext request, String header, long ifAbsent) {
@@ -263,7 +268,7 @@ public final class IngestEndpoints implements Endpoints {
 
         void start() {
             request.addEndHandler(_ -> ended.complete(null));
-            windows.notePatience(lane.of(sender), asksForThinning(request));
+            windows.notePatience(lane.of(sender), patienceOf(request, lane));
             Turn hadInSocket = turnInSocket();
             CompletableFuture<Turn> turn = hadInSocket == null
                     ? CompletableFuture.completedFuture(null).thenCompose(_ -> awaitTurn(laneToWaitIn(), bodyBytes))
@@ -369,9 +374,9 @@ public final class IngestEndpoints implements Endpoints {
             return newcomers.hear(firstSensor, windows.nowMs());
         }
 
-        /** A newcomer has given up once, and will wait longer now. The Java client says for itself what it resends. */
+        /** The Java client says for itself what it resends. */
         private boolean hasRoomAsNewcomer() {
-            windows.notePatience(Lane.NEWCOMERS.of(sender), true);
+            windows.notePatience(Lane.NEWCOMERS.of(sender), Patience.SOME);
             return !asksForThinning(request)
                     && !ended.isDone()
                     && !memory.isOverBudget()

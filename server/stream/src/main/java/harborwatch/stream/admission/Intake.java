@@ -211,7 +211,7 @@ public final class Intake {
     private boolean isFlooded(long nowMs) {
         double waitMs = (double) queues.longestWaitMs(nowMs);
         // Gateways that shed keep the queue from growing.
-        if (isShed(nowMs) && pace.isWarm() && (isBehind() || (backloggedMs > 0 && waitMs > SHED_FOR_MS))) {
+        if (isShed(nowMs) && ((pace.isWarm() && isBehind()) || (backloggedMs > 0 && waitMs > SHED_FOR_MS))) {
             return true;
         }
         double workMs = queues.wantedRows / pace.capacity();

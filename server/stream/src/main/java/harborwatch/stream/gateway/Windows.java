@@ -23,6 +23,21 @@ import java.util.function.LongSupplier;
  * <p>Each sender may fill an equal share of the window, and what the others leave. Thread-safe. See journal/refusing-at-the-gate.md.
  */
 public final class Windows {
+    /** How much longer than others a sender can wait for an answer on crowded cores. */
+    public enum Patience {
+        USUAL(1),
+        /** For what has timed out once. Refusing it would cost more than a slow answer. */
+        SOME(3),
+        /** For a sender that limits what it has under way. Its window does not shrink at all. */
+        FULL(1 / LEAST_SCALE);
+
+        private final double times;
+
+        Patience(double times) {
+            this.times = times;
+        }
+    }
+
     /** A flood is over when none of it was shed for so long. */
     public static final long FLOOD_ENDS_AFTER_MS = 600;
 
@@ -53,6 +68,9 @@ public final class Windows {
     private static final double RETRY_AFTER_S = 2;
 
     private static final int LONGEST_MEAN_RETRY_AFTER_S = 20;
+    /** What came back sooner would look like a resend after a timeout, which goes first at the gateway and at the worker. */
+    private static final int LEAST_CROWDED_RETRY_AFTER_S = 3;
+
     private static final long SAME_JITTER_MS = 8_000;
     private static final long FORGET_AFTER_MS = 30_000;
 
@@ -63,7 +81,7 @@ public final class Windows {
         /** Of what was lately answered, how much more was refused than served. */
         double refusedOverServed;
 
-        boolean isPatient;
+        Patience patience = Patience.USUAL;
         /** How long the last answer took, if it refused most of its body, and else 0. */
         long refusedInMs;
 
@@ -153,7 +171,9 @@ public final class Windows {
                 window.refusedInMs = refusedBytes > servedBytes ? nowMs - givenAtMs : 0;
                 long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
                 window.onAnswer((double) inTime, (double) (refusedBytes - servedBytes), nowMs);
-                all.onAnswer((double) inTime, 0, nowMs);
+                // The narrow window is there to bound the wait. It must not shrink for what workers thin out in time.
+                double thinned = inTime > 0 && refusedBytes > 0 && !hasCoresToSpare() ? (double) refusedBytes : 0;
+                all.onAnswer((double) inTime + thinned, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
                 if (window.refusedInMs > 2 * SLOW_ANSWER_MS && window.refusedOverServed > 0) {
                     window.floodedAtMs = nowMs;
@@ -202,9 +222,8 @@ public final class Windows {
         return awakeMs.getAsLong();
     }
 
-    /** A patient sender limits what it has under way, and waits for a slow answer. So its window does not shrink on crowded cores. */
-    public synchronized void notePatience(long sender, boolean isPatient) {
-        windowOf(sender).isPatient = isPatient;
+    public synchronized void notePatience(long sender, Patience patience) {
+        windowOf(sender).patience = patience;
     }
 
     public synchronized boolean hasRoom(long sender) {
@@ -247,10 +266,9 @@ public final class Windows {
                 window.putOffBytes * MEMORY_MS / REFUSED_MEMORY_MS / (all.servedBytes + LEAST_SCALE * fixedBytes + 1);
         window.putOffBytes += (double) bytes;
         double jitter = 1 + HashCommon.murmurHash3(source + (int) (nowMs / SAME_JITTER_MS)) / 0x1p32;
+        double meanS = Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, LONGEST_MEAN_RETRY_AFTER_S);
         return (int) Math.max(
-                1,
-                Math.ceil(jitter
-                        * Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, LONGEST_MEAN_RETRY_AFTER_S)));
+                Math.ceil(jitter * meanS), hasCoresToSpare() ? 1 : LEAST_CROWDED_RETRY_AFTER_S + Math.floor(jitter));
     }
 
     /** From 1 with cores to spare down to {@link #LEAST_SCALE}: the part of its usual times that a sender's body may wait. */
@@ -272,8 +290,8 @@ public final class Windows {
     }
 
     private double scaleOf(Window window) {
-        double spare = window.isPatient ? 1 : HARMLESS_CROWDING / crowding.getAsDouble();
-        return Math.clamp(spare * spare, LEAST_SCALE, 1);
+        double spare = HARMLESS_CROWDING / crowding.getAsDouble();
+        return Math.min(1, window.patience.times * Math.max(spare * spare, LEAST_SCALE));
     }
 
     private boolean isFlooding(Window window) {

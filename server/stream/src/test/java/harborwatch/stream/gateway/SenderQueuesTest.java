@@ -149,13 +149,13 @@ class SenderQueuesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "4, true"})
-    void aTakeoverRefusesNothingWithCoresToSpareOrToAPatientSender(double crowding, boolean isPatient) {
+    @CsvSource({"1, USUAL", "4, FULL"})
+    void aTakeoverRefusesNothingWithCoresToSpareOrToAPatientSender(double crowding, Windows.Patience patience) {
         this.crowding = crowding;
         areStarved = true;
         capacity = 300;
         Sender sender = sender(100);
-        windows.notePatience(sender.id, isPatient);
+        windows.notePatience(sender.id, patience);
         run(5_000);
         sender.resetCounts();
         starvedUntilMs = (double) nowMs + 2_000;
@@ -179,6 +179,10 @@ class SenderQueuesTest {
 
         run(30_000);
         assertThat(waitsAskedFor(sender, 10)).containsOnly(1);
+        crowding = 4;
+        assertThat(waitsAskedFor(sender, 10))
+                .as("or it would seem to have timed out")
+                .containsOnly(3, 4);
     }
 
     /** Of a hundred sensors, once so many bodies a second have been refused for 10 s. */

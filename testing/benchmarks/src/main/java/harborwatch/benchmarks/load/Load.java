@@ -50,6 +50,7 @@ import tools.jackson.databind.json.JsonMapper;
                 "Exits with 1 if a report was lost or applied twice, if a node died, or if the load could not be offered in time.")
 public final class Load implements Callable<Integer> {
     private static final long LEAD_MS = 4_000;
+    private static final long LAST_ATTEMPTS_MS = 4_000;
     private static final long DRAIN_MS = 30_000;
     private static final long MOST_SENDER_LAG_MS = 1_000;
     private static final long SCREENS_SERVED_WITHIN_MS = 20_000;
@@ -295,7 +296,7 @@ public final class Load implements Callable<Integer> {
             }
             double ownCores = (ownCpuMs() - ownCpuBeforeMs) / 1e3 / windowS;
             double siteMbitPerS = nodes.bytesBetweenSites.sum() * 8e-6 / windowS;
-            drain(accounts);
+            drain(accounts, sensors);
             HostCpu host = HostCpu.read(nodes.cores()).since(hostBefore);
             double foreignS = Math.max(0, host.busyS() - (usage.cpuSeconds() - nodesBeforeS));
             return new Costs(
@@ -318,12 +319,17 @@ public final class Load implements Callable<Integer> {
         }
     }
 
-    private void drain(Accounts accounts) throws InterruptedException {
+    private void drain(Accounts accounts, PlainSensors sensors) throws InterruptedException {
         long deadlineMs = System.currentTimeMillis() + DRAIN_MS;
         do {
             Thread.sleep(1_000);
         } while (System.currentTimeMillis() < deadlineMs
                 && (unanswered.get() > 0 || accounts.totals(_ -> false).lost() > 0));
+        if (isPlain && unanswered.get() > 0) {
+            // A refused report that is saved in the last moment would else count as lost.
+            sensors.stopResending();
+            Thread.sleep(LAST_ATTEMPTS_MS);
+        }
         accounts.countScreensUpTo(Long.MAX_VALUE);
     }
 

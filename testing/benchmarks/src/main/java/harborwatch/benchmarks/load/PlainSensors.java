@@ -154,9 +154,14 @@ final class PlainSensors implements AutoCloseable {
         }
     }
 
+    /** Attempts that are under way still get their answers. */
+    void stopResending() {
+        closed = true;
+    }
+
     @Override
     public void close() {
-        closed = true;
+        stopResending();
         clients.forEach(HttpClient::shutdownNow);
     }
 
