@@ -43,6 +43,19 @@ class ImpatientSenderTest {
         }
     }
 
+    /** A request waits for its slowest shard, so any slow answer may hide another shard's refusal. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aColdWorkerWhoseGatewaysShedAnswersBeforeItsSendersGiveUp(long seed) {
+        var rig = new LoadRig(seed, 20_000);
+        rig.slowness = 3;
+        rig.laterRowsPerBirth = 10;
+        rig.coast(20, 0, 4).forEach(radar -> radar.at(500).mayBeShed = true);
+        rig.run(10_000);
+
+        assertThat(rig.longestWaitMs()).isLessThan(PATIENCE_MS);
+    }
+
     @Test
     void whatComesATimeoutLaterThanUsualGoesAheadOfAFlood() {
         var rig = new LoadRig(1);
