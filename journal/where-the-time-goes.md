@@ -1,6 +1,6 @@
 # Where the time goes
 
-The last section has [the storm on 0.14.0](#the-storm-on-0140). The others are of 0.13.0 (a9e9cc9a) at full size, with seed 1, on a 32-core AMD EPYC virtual machine that ran nothing else. All nodes were processes on it.
+[The kill, the return and the cold start](kill-and-return.md) have tables of their own. The last section has [the storm on 0.14.0](#the-storm-on-0140). The others are of 0.13.0 (a9e9cc9a) at full size, with seed 1, on a 32-core AMD EPYC virtual machine that ran nothing else. All nodes were processes on it.
 These commands print the tables again, in five minutes each. Rows of small stages are added up here.
 
 ```sh
