@@ -38,8 +38,9 @@ function inForm(typed: string): string {
   );
 }
 
-const HEADING = /^(?!.*[\d:]).*\b(mmsi|imo|icao|identity)\b.*\n/i;
-const NUMBERS_HEADING = /\b(mmsi|imo|icao|identity)\b/i;
+const NUMBERS_HEADING = /mmsi|(?<![a-z])(imo|icao|identit(y|ies))(?![a-z])/i;
+const HEADING = new RegExp(`^(?!.*[\\d:]).*(${NUMBERS_HEADING.source}).*\\n`, 'i');
+const GROUPED = /^\d{3}([ ,.-]\d{3}){2}$/;
 /** Those that begin with another 9 are allotted to nothing. */
 const MMSI = /^([0-8]\d\d|97[024]|9[89]\d)\d{6}$/;
 /** A number or an identity, sound or spoilt. A name, a call sign, a length or a date is none. */
@@ -47,9 +48,12 @@ const MEANT = /^(?=(.*\d){5})[\da-z]{7,10}$|^"|^(mmsi|imo|icao)\b|^[a-z\d]*[a-z]
 
 /** Without a heading, only a cell's form says what it is. */
 function numbersAmong(cells: string[]): string[] {
-  const meant = cells.filter((cell) => MEANT.test(cell) || /\d{9}/.test(cell));
+  const meant = cells.filter((cell) => MEANT.test(cell) || GROUPED.test(cell) || /\d{9}/.test(cell));
   const mmsis = meant.filter((cell) => /^\d{9}$/.test(cell));
-  const doubtful = mmsis.find((cell) => !MMSI.test(cell)) ?? (meant.length < cells.length ? mmsis[1] : undefined);
+  const doubtful =
+    meant.find((cell) => GROUPED.test(cell)) ??
+    mmsis.find((cell) => !MMSI.test(cell)) ??
+    (meant.length < cells.length ? mmsis[1] : undefined);
   if (doubtful !== undefined)
     throw new Error(`Not saved: "${doubtful}" may not be a ship's MMSI. Paste the heading too, or only that column.`);
   return meant;
@@ -62,9 +66,16 @@ function withoutWords(text: string): string {
   const rows = text.replace(HEADING, '').split('\n');
   if (!parting) return rows.join('\n');
   const titles = heading?.split(parting);
+  // A column under another title counts if it holds a kind of number that has no column of its own.
+  const isUntitled = (cell: string) =>
+    USUAL.test(cell.toLowerCase()) ||
+    (/^\d{7}$/.test(cell) && !/imo/i.test(heading ?? '')) ||
+    ((/^\d{9}$/.test(cell) || GROUPED.test(cell)) && !/mmsi/i.test(heading ?? ''));
   const numbersIn = (cells: string[]) =>
     cells.length === titles?.length
-      ? cells.filter((_, column) => NUMBERS_HEADING.test(titles[column] ?? ''))
+      ? cells.flatMap((cell, column) =>
+          NUMBERS_HEADING.test(titles[column] ?? '') ? [cell] : numbersAmong([cell].filter(isUntitled)),
+        )
       : numbersAmong(cells.filter((cell) => cell !== ''));
   return rows
     .map(

@@ -44,3 +44,15 @@ test('a mistyped MMSI is not dropped in silence', () =>
 test.each(['OCEAN 2000', 'SV1234', '17', '2026-03-01', '-'])('a column with %s is passed over', (cell) =>
   expect(readOrRefused(`237555030\t${cell}`)).toEqual(['mmsi:237555030']),
 );
+
+test.each(['MMSI_No\tIMO', 'ship_mmsi\timo_number', 'MMSIs\tIMO', 'Number\tIMO', 'MMSI\tLloyds'])(
+  'no column is lost under the heading %s',
+  (heading) => expect(identitiesIn(`${heading}\n237555030\t9074729`)).toEqual(['mmsi:237555030', 'imo:9074729']),
+);
+
+test('nor is one of identities', () =>
+  expect(identitiesIn('MMSI\tDrone\n237555030\tuas:A1')).toEqual(['mmsi:237555030', 'uas:A1']));
+
+test.each(['237 555 032', '237,555,032', '237-555-032'])('the grouped digits %s are refused', (cell) =>
+  expect(() => identitiesIn(`DELOS\t${cell}\t9074729`)).toThrow(cell),
+);

@@ -3,7 +3,9 @@ package harborwatch.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,7 +18,7 @@ final class Spares {
 
     private final Nodes nodes;
     private final AtomicLong dueNanos = new AtomicLong(System.nanoTime());
-    private volatile List<URI> up = List.of();
+    private final Set<URI> seenUp = new CopyOnWriteArraySet<>();
 
     Spares(Nodes nodes) {
         this.nodes = nodes;
@@ -43,14 +45,16 @@ final class Spares {
     }
 
     /** Behind a proxy or a tunnel, the nodes' own addresses may be out of reach, or another's. */
-    private void learn(URI asked, Routes routes) {
+    void learn(URI asked, Routes routes) {
         if (routes.addresses().containsValue(asked)) {
-            up = routes.up();
+            // A node that is being cut off calls all others down, just before they are needed.
+            seenUp.addAll(routes.up());
+            seenUp.retainAll(routes.addresses().values());
             nodes.learn(routes.addresses().values(), List.of(asked));
         }
     }
 
     void turnTo() {
-        nodes.addListed(up);
+        nodes.addListed(seenUp);
     }
 }

@@ -11,7 +11,7 @@ import harborwatch.feeds.decode.Sender;
 import harborwatch.feeds.decode.Sink;
 import harborwatch.feeds.decode.Skip;
 import harborwatch.feeds.decode.Units;
-import harborwatch.model.DistressLane;
+import harborwatch.model.Emergency;
 import harborwatch.model.Identity;
 import harborwatch.model.Name;
 import harborwatch.model.Observations;
@@ -143,8 +143,7 @@ final class Receiver implements Sink {
     @Override
     public void onObservations(Observations batch) {
         health.onReports(batch.size(), batch.sensor[0]);
-        if (IntStream.range(0, batch.size())
-                .anyMatch(row -> Identity.isMmsi(batch.identity[row]) && !DistressLane.isDistress(batch, row))) {
+        if (IntStream.range(0, batch.size()).anyMatch(row -> isOfAShip(batch, row))) {
             health.onShips();
         }
         if (arriving.sender.isInBurst() && format != null && OFTEN_UNTIMED.contains(format)) {
@@ -154,6 +153,12 @@ final class Receiver implements Sink {
         } else {
             feed.submit(batch, false);
         }
+    }
+
+    private static boolean isOfAShip(Observations batch, int row) {
+        return Identity.isMmsi(batch.identity[row])
+                && Emergency.ofBeacon(batch.identity[row]) == Emergency.NONE
+                && CallForwarder.signalIn(batch, row) == null;
     }
 
     @Override

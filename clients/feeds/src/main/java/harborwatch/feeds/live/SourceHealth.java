@@ -14,6 +14,9 @@ final class SourceHealth {
     /** A ship at anchor reports every three minutes. */
     private static final long LEAST_WITHOUT_SHIPS_MS = 240_000;
 
+    /** A radio that names a ship now and then is not missed for it. */
+    private static final int STEADY_SHIPS = 20;
+
     private static final int DAMAGED_IN_A_ROW = 5;
     private static final int MOST_SENSORS = 50;
 
@@ -25,6 +28,7 @@ final class SourceHealth {
 
     private int connections;
     private long reports;
+    private long shipsInARow;
     private long undecodable;
     private long damagedInARow;
     private long soundMs;
@@ -49,10 +53,13 @@ final class SourceHealth {
 
     /** A receiver whose aerial is broken may go on with its own position. */
     synchronized void onShips() {
-        if (ships == null) {
-            ships = new Rhythm(LEAST_WITHOUT_SHIPS_MS, elapsedMs.getAsLong());
+        long nowMs = elapsedMs.getAsLong();
+        if (ships == null || (shipsInARow < STEADY_SHIPS && ships.isSilent(nowMs))) {
+            ships = new Rhythm(LEAST_WITHOUT_SHIPS_MS, nowMs);
+            shipsInARow = 0;
         }
-        ships.hear(elapsedMs.getAsLong());
+        ships.hear(nowMs);
+        shipsInARow++;
     }
 
     synchronized void onReports(int count, String sensor) {
@@ -77,7 +84,7 @@ final class SourceHealth {
     synchronized Map<String, Object> state() {
         long nowMs = elapsedMs.getAsLong();
         boolean isSilent = bytes.isSilent(nowMs);
-        Rhythm lacking = ships != null && ships.isSilent(nowMs) ? ships : null;
+        Rhythm lacking = ships != null && shipsInARow >= STEADY_SHIPS && ships.isSilent(nowMs) ? ships : null;
         long heardMs = bytes.heardMs();
         var state = new HashMap<String, Object>(Map.of(
                 "source", name,

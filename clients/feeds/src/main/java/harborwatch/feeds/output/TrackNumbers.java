@@ -61,6 +61,9 @@ final class TrackNumbers {
 
     private final Map<Long, Last> lastOfInherited = new HashMap<>();
 
+    /** Those that went during a restart. They are told again while their numbers rest, since a receiver may be slow to reconnect. */
+    private final Map<Free, Numbered> takenBack = new LinkedHashMap<>();
+
     private SequencedMap<Long, Numbered> earlier = new LinkedHashMap<>();
     private SequencedMap<Long, Numbered> inRound = new LinkedHashMap<>();
     private final List<Numbered> displaced = new ArrayList<>();
@@ -108,26 +111,33 @@ final class TrackNumbers {
 
     private Optional<Integer> unused(long nowMs) {
         if (!free.isEmpty() && hasRested(free.element().sinceMs, nowMs)) {
-            return Optional.of(free.remove().number);
+            return Optional.of(takeFree());
         }
         return used < limit ? Optional.of(used++) : Optional.empty();
     }
 
     private Optional<Integer> seize() {
         if (!free.isEmpty()) {
-            return Optional.of(free.remove().number);
+            return Optional.of(takeFree());
         }
         if (earlier.isEmpty()) {
-            return inherited.values().stream().findAny().map(held -> giveUp(held, displaced));
+            return inherited.values().stream().findAny().map(held -> {
+                giveUp(held).ifPresent(displaced::add);
+                return held.number;
+            });
         }
         displaced.add(earlier.pollLastEntry().getValue());
         return Optional.of(displaced.getLast().number);
     }
 
-    private int giveUp(Held held, List<Numbered> toTakeBack) {
+    private int takeFree() {
+        takenBack.remove(free.element());
+        return free.remove().number;
+    }
+
+    private Optional<Numbered> giveUp(Held held) {
         inherited.remove(held.id);
-        Optional.ofNullable(lastOfInherited.get(held.id)).ifPresent(last -> toTakeBack.add(last.under(held.number)));
-        return held.number;
+        return Optional.ofNullable(lastOfInherited.get(held.id)).map(last -> last.under(held.number));
     }
 
     private static boolean hasRested(long sinceMs, long nowMs) {
@@ -147,9 +157,13 @@ final class TrackNumbers {
         }
         for (Held each : List.copyOf(inherited.values())) {
             if (!staleShards.contains(each.shard)) {
-                free.add(new Free(giveUp(each, gone), nowMs));
+                var freed = new Free(each.number, nowMs);
+                free.add(freed);
+                giveUp(each).ifPresent(last -> takenBack.put(freed, last));
             }
         }
+        takenBack.keySet().removeIf(freed -> hasRested(freed.sinceMs, nowMs));
+        gone.addAll(takenBack.values());
         lastOfInherited.keySet().retainAll(inherited.keySet());
         earlier = inRound;
         inRound = new LinkedHashMap<>();

@@ -50,6 +50,17 @@ final class SourceHealthTest {
     }
 
     @Test
+    void oneThatNamesAShipOnlyNowAndThenIsWellWithout() {
+        for (int second = 0; second < 30_000; second++) {
+            hearAfter(1_000);
+            if (second % 1_000 == 0) {
+                port.onShips();
+            }
+            assertThat(port.state()).doesNotContainKey("fault");
+        }
+    }
+
+    @Test
     void onlyARunOfDamagedMessagesIsAFault() {
         for (int message = 0; message < 5; message++) {
             assertThat(port.state()).doesNotContainKey("fault");

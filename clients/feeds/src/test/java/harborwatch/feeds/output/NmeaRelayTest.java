@@ -145,7 +145,10 @@ final class NmeaRelayTest {
         assertThat(after.endRound(List.of(), NOW + 5_000))
                 .singleElement()
                 .returns(track(1, ARGO).latE7, gone -> gone.track().latE7);
-        assertThat(after.endRound(List.of(), NOW + 6_000)).isEmpty();
+        assertThat(after.endRound(List.of(), NOW + 50_000))
+                .as("for a plotter that reconnects late")
+                .hasSize(1);
+        assertThat(after.endRound(List.of(), NOW + 65_000)).isEmpty();
     }
 
     @Test
