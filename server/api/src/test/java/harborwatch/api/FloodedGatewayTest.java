@@ -93,17 +93,19 @@ class FloodedGatewayTest {
             assertThat(first)
                     .map(reply -> Integer.parseInt(
                             reply.headers().firstValue("Retry-After").orElseThrow()))
-                    .anyMatch(seconds -> seconds > 3);
+                    .anyMatch(seconds -> seconds > 1);
         }
     }
 
-    /** The workers answer none of the flood, so its window stays full. Its sensor is no newcomer once a body has been refused. */
+    /** The workers answer none of the flood, so its window stays full. Its sensor is no newcomer by the time that a body is shed. */
     @Test
     void whatASensorBringsFirstFromAnotherNodeIsReadWhileItsSendersFloodIsShed() throws Exception {
         try (var server = new TestServer(new Limits(1_000, 100, 100, 12 << 20, 1 << 30))) {
             server.workers = rows -> rows.sensor[0].equals("flood")
                     ? new CompletableFuture<>()
                     : CompletableFuture.completedFuture(new Outcome(List.of()));
+            var _ = server.sendAsync(server.post(PATH, ADMIN, line("flood", 0)));
+            server.submitted.take();
             var isShedding = new CompletableFuture<Void>();
             for (int body = 0; body < 20; body++) {
                 var _ = server.sendAsync(server.post(PATH, ADMIN, lines("flood", 0, 3_000)))

@@ -63,16 +63,35 @@ public final class Windows {
     /** A slower answer leaves too little of the 3 s for publishing, so it opens no window. */
     private static final long SLOWEST_ANSWER_MS = 2_000;
 
-    private static final double REFUSED_MEMORY_MS = 3_000;
+    private static final double RECENT_MS = 3_000;
     /** The mean wait that is asked of a sender of whom as much is refused as the node serves. */
     private static final double RETRY_AFTER_S = 2;
 
+    /** Nobody knows how long a shortage will last, so the mean wait is at most that, and this part of what it has lasted. */
+    private static final double PART_OF_SHORTAGE = 0.5;
+
+    private static final long SHORTAGE_ENDS_AFTER_MS = 5_000;
     private static final int LONGEST_MEAN_RETRY_AFTER_S = 20;
     /** What came back sooner would look like a resend after a timeout, which goes first at the gateway and at the worker. */
     private static final int LEAST_CROWDED_RETRY_AFTER_S = 3;
 
     private static final long SAME_JITTER_MS = 8_000;
     private static final long FORGET_AFTER_MS = 30_000;
+
+    /** Bytes that fade with time. */
+    private static final class Recent {
+        private double bytes;
+        long addedAtMs = Long.MIN_VALUE / 2;
+
+        void add(long more, long nowMs) {
+            bytes = at(nowMs) + (double) more;
+            addedAtMs = nowMs;
+        }
+
+        double at(long nowMs) {
+            return bytes * StrictMath.exp((double) (addedAtMs - nowMs) / RECENT_MS);
+        }
+    }
 
     private static final class Window {
         long heldBytes;
@@ -88,10 +107,11 @@ public final class Windows {
         long answeredAtMs;
         long floodedAtMs = Long.MIN_VALUE / 2;
         long usedAtMs;
-        /** What the sender was asked to send again. It fades. */
-        double putOffBytes;
+        final Recent taken = new Recent();
+        /** What the sender was asked to send again. */
+        final Recent putOff = new Recent();
 
-        long putOffAtMs;
+        long shortSinceMs;
 
         void onAnswer(double bytes, double moreRefused, long nowMs) {
             long gapMs = Math.min(nowMs - answeredAtMs, SLOW_ANSWER_MS);
@@ -247,6 +267,8 @@ public final class Windows {
     public synchronized Pass take(long sender, long bytes) {
         var pass = new Pass(sender, bytes);
         pass.hold(bytes);
+        pass.window.taken.add(bytes, pass.givenAtMs);
+        all.taken.add(bytes, pass.givenAtMs);
         return pass;
     }
 
@@ -260,13 +282,15 @@ public final class Windows {
     public synchronized int putOff(long sender, long bytes, int source) {
         Window window = windowOf(sender);
         long nowMs = nowMs();
-        window.putOffBytes *= StrictMath.exp((double) (window.putOffAtMs - nowMs) / REFUSED_MEMORY_MS);
-        window.putOffAtMs = nowMs;
+        window.shortSinceMs = nowMs - window.putOff.addedAtMs > SHORTAGE_ENDS_AFTER_MS ? nowMs : window.shortSinceMs;
         double refusedOverServed =
-                window.putOffBytes * MEMORY_MS / REFUSED_MEMORY_MS / (all.servedBytes + LEAST_SCALE * fixedBytes + 1);
-        window.putOffBytes += (double) bytes;
+                window.putOff.at(nowMs) * MEMORY_MS / RECENT_MS / (all.servedBytes + LEAST_SCALE * fixedBytes + 1);
+        window.putOff.add(bytes, nowMs);
+        double longestS = Math.min(
+                RETRY_AFTER_S + PART_OF_SHORTAGE * (double) (nowMs - window.shortSinceMs) / 1_000,
+                LONGEST_MEAN_RETRY_AFTER_S);
         double jitter = 1 + HashCommon.murmurHash3(source + (int) (nowMs / SAME_JITTER_MS)) / 0x1p32;
-        double meanS = Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, LONGEST_MEAN_RETRY_AFTER_S);
+        double meanS = Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, longestS);
         return (int) Math.max(
                 Math.ceil(jitter * meanS), hasCoresToSpare() ? 1 : LEAST_CROWDED_RETRY_AFTER_S + Math.floor(jitter));
     }
@@ -291,7 +315,10 @@ public final class Windows {
 
     private double scaleOf(Window window) {
         double spare = HARMLESS_CROWDING / crowding.getAsDouble();
-        return Math.min(1, window.patience.times * Math.max(spare * spare, LEAST_SCALE));
+        // A sender that has lately taken under half of an equal share may bring that in bursts.
+        boolean isLight = 2 * window.taken.at(nowMs()) * Math.max(2, busyWindows) < all.taken.at(nowMs());
+        double times = Math.max(window.patience.times, isLight ? Patience.SOME.times : 1);
+        return Math.min(1, times * Math.max(spare * spare, LEAST_SCALE));
     }
 
     private boolean isFlooding(Window window) {

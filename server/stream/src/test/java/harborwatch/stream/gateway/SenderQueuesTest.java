@@ -148,6 +148,32 @@ class SenderQueuesTest {
         assertThat(modest.answeredInMs).allMatch(ms -> ms < 1_000);
     }
 
+    @Test
+    void norDoesALightOneThatSendsInBursts() {
+        crowding = 4;
+        areStarved = true;
+        capacity = 25;
+        sender(300);
+        Sender bursty = sender(0);
+        for (int burst = 0; burst < 4; burst++) {
+            run(5_000);
+            LongStream.range(0, 10).forEach(_ -> bursty.send());
+        }
+        run(1_000);
+
+        assertThat(bursty.read).isEqualTo(40);
+    }
+
+    /** The cluster may be idle again in a few seconds, and the reports expire in 30. */
+    @Test
+    void oneFlushIsAskedToWaitOnlyAFewSecondsHoweverLargeItIs() {
+        var _ = windows.putOff(0, 2_000 * BODY_BYTES, 0);
+        run(2_000);
+
+        assertThat(IntStream.range(0, 100).map(sensor -> windows.putOff(0, BODY_BYTES, sensor)))
+                .allMatch(seconds -> seconds <= 5);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, USUAL", "4, FULL"})
     void aTakeoverRefusesNothingWithCoresToSpareOrToAPatientSender(double crowding, Windows.Patience patience) {
