@@ -132,7 +132,7 @@ final class ContainerTest {
 
     @Test
     void nginxPassesOverANodeThatIsCutOff() throws Exception {
-        startNginxBefore(node -> node == 2 ? "return 503;" : "return 200;");
+        startNginxBefore("", node -> node == 2 ? "return 503;" : "return 200;");
 
         for (String path : List.of("/v1/calls", "/v1/alerts/7")) {
             assertThat(statusesOf("POST", path)).containsOnly(200);
@@ -142,21 +142,30 @@ final class ContainerTest {
 
     @Test
     void nginxRepeatsNoPostOfObservations() throws Exception {
-        startNginxBefore(node -> node == 2 ? "return 503;" : "return 429;");
+        startNginxBefore("", node -> node == 2 ? "return 503;" : "return 429;");
 
         assertThat(statusesOf("POST", "/v1/observations")).containsOnly(429, 503);
     }
 
     @Test
     void nginxStillPassesCallsWhenEveryNodeRefusesSomeRead() throws Exception {
-        startNginxBefore(_ -> "location /v1/tracks { return 503; } location / { return 200; }");
+        startNginxBefore("", _ -> "location /v1/tracks { return 503; } location / { return 200; }");
 
         assertThat(statusesOf("GET", "/v1/tracks")).containsOnly(503);
         assertThat(statusesOf("POST", "/v1/calls")).containsOnly(200);
     }
 
+    @Test
+    void nginxTriesEveryNodeForACall() throws Exception {
+        // Three more nodes, which are dead and come first.
+        String dead = "server 127.0.0.31:%1$d; server 127.0.0.32:%1$d; server 127.0.0.33:%1$d;".formatted(basePort + 1);
+        startNginxBefore(dead, _ -> "return 200;");
+
+        assertThat(statusesOf("POST", "/v1/calls")).containsOnly(200);
+    }
+
     /** nginx plays the nodes too, with no TLS. */
-    private void startNginxBefore(IntFunction<String> replyOfNode) throws Exception {
+    private void startNginxBefore(String moreServers, IntFunction<String> replyOfNode) throws Exception {
         String nodes = IntStream.rangeClosed(1, 3)
                 .mapToObj(node ->
                         "server { listen 127.0.0.1%d:%d; %s }".formatted(node, basePort + 1, replyOfNode.apply(node)))
@@ -164,6 +173,7 @@ final class ContainerTest {
         startNginx(nodes + "\n"
                 + Files.readString(PACKAGING.resolve("nginx.conf"))
                         .replaceAll("server \\w+:840(\\d)", "server 127.0.0.1$1:" + (basePort + 1))
+                        .replace("upstream harbor_watch {", "upstream harbor_watch {" + moreServers)
                         .replaceAll("(?m)^ *(proxy_)?ssl_.*", "")
                         .replace("https://", "http://")
                         .replace("listen 443 ssl http2", "listen 127.0.0.1:" + (basePort + 9)));
