@@ -14,3 +14,5 @@ The build said only that the test had timed out. With 24 copies on six cores, 3 
 After that 640 of 640 passed. The first guess was a deadlock in the store, or a stall in RocksDB. It was neither.
 
 `run-tests` now says where a test that timed out was blocked, and the module's log has all threads.
+
+On starved cores it later failed once more, because its leader had lost an election meanwhile. No other node can now be elected until the write that must wait.

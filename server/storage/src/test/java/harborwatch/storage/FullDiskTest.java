@@ -2,6 +2,7 @@ package harborwatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.raft.Message;
 import harborwatch.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +75,9 @@ class FullDiskTest extends LogFixture {
     @Test
     void aLeaderWhoseStoreCannotBeWrittenHandsOverAndLaterCatchesUp() throws Exception {
         int stuck = leader();
+        // Until its machine waits, a slow moment must not give the lead to another.
+        nodes.network.filter = (from, _, message) ->
+                from != stuck && (message instanceof Message.PreVoteRequest || message instanceof Message.VoteRequest);
         // A flush that failed before the next write would make that write wait, and its machine answer nothing.
         long last = replica(stuck).status().commitIndex();
         await("a checkpoint of everything", () -> checkpointIndex(stuck) >= last);
@@ -85,8 +89,8 @@ class FullDiskTest extends LogFixture {
         await("a failed flush", () -> replica(stuck).status().gate().startsWith("its checkpoint failed"));
 
         written.add(1_000L);
-        assertThat(this.<Boolean>ask(stuck, ledger -> ledger.append(1_000, 100)))
-                .isTrue();
+        await("the append", () -> ask(stuck, ledger -> ledger.append(1_000, 100)));
+        nodes.network.filter = (_, _, _) -> false;
         await("a handover", () -> !replica(stuck).status().leads());
 
         // In one step, since the store keeps trying its folder.

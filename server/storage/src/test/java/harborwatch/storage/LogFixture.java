@@ -147,8 +147,11 @@ abstract class LogFixture {
         start(1, 2, 3);
         write(1, 100);
         awaitComplete(1, 2, 3);
+        // Else a leader that stops hands over, and its successor may commit one more entry.
+        nodes.network.filter = (_, _, _) -> true;
         LogReader.Entry last = replica(1).read(0, Integer.MAX_VALUE).getLast();
         stop(1, 2, 3);
+        nodes.network.filter = (_, _, _) -> false;
         start(1);
         Entry previous = new Entry.Members(last.term(), last.index(), THREE);
         Entry first = new Entry.Members(100, last.index() + 1, THREE);
