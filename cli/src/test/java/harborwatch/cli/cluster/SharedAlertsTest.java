@@ -71,9 +71,7 @@ final class SharedAlertsTest {
                     Follower follower = follow(client.alerts())) {
                 standTheWatch(cluster, client.alerts());
                 assertThat(follower.done()).isNotDone();
-                backedUp = client.alerts()
-                        .openBetween(0, System.currentTimeMillis())
-                        .alerts();
+                backedUp = callsIn(client.alerts().openBetween(0, System.currentTimeMillis()));
                 eventually(() -> streamed.containsAll(backedUp));
             }
             run("backup", data(folder), work.resolve("backup").toString());
@@ -94,9 +92,7 @@ final class SharedAlertsTest {
             cluster.awaitReady();
             run("restore", data(fresh), work.resolve("backup").toString());
             try (HarborClient client = cluster.connect()) {
-                assertThat(client.alerts()
-                                .openBetween(0, System.currentTimeMillis())
-                                .alerts())
+                assertThat(callsIn(client.alerts().openBetween(0, System.currentTimeMillis())))
                         .usingRecursiveFieldByFieldElementComparatorOnFields(
                                 "identity", "emergency", "raised", "lat", "text", "acknowledged", "notes", "closedBy")
                         .containsExactlyInAnyOrderElementsOf(backedUp);
@@ -145,7 +141,7 @@ final class SharedAlertsTest {
         cluster.startAll();
         cluster.awaitReady();
         startFeed();
-        eventually(() -> alerts.open().alerts().size() == 3);
+        eventually(() -> callsIn(alerts.open()).size() == 3);
         for (int node = 1; node <= 3; node++) {
             assertThat(alertOf(CALLER, node)).isEqualTo(acknowledged);
             assertThat(alertOf(CALLER_IN_OUTAGE, node).acknowledged()).isNull();
@@ -156,7 +152,14 @@ final class SharedAlertsTest {
     private Follower follow(Alerts alerts) throws Exception {
         // The token reaches the other nodes within a second.
         eventually(() -> alerts.open().alerts().isEmpty());
-        return alerts.follow(alerts.open().cursor(), batch -> streamed.addAll(batch.alerts()));
+        return alerts.follow(alerts.open().cursor(), batch -> streamed.addAll(callsIn(batch)));
+    }
+
+    /** On a slow machine, the radio is also quiet for long enough to have an alert of its own. */
+    private static List<PublishedAlert> callsIn(Alerts.Batch batch) {
+        return batch.alerts().stream()
+                .filter(alert -> !alert.on().equals("sensor"))
+                .toList();
     }
 
     /** From the first list of that node that lacks no shard. */
