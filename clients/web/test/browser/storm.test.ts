@@ -31,6 +31,7 @@ beforeAll(async () => {
     },
     { timeout: 60_000, interval: 500 },
   );
+  await desk.cluster.forgetSensors();
 }, 120_000);
 
 async function open(): Promise<Page> {

@@ -148,8 +148,10 @@ final class ZonesTest {
         }
     }
 
+    /** On a slow machine, the sensor is quiet for long enough to have an alert of its own. */
     private static List<String> states(HarborClient client) throws IOException {
         return client.alerts().open().alerts().stream()
+                .filter(alert -> !alert.on().equals("sensor"))
                 .map(alert -> "%s %s %b"
                         .formatted(alert.on(), alert.zone() == null ? alert.list() : alert.zone(), alert.active()))
                 .toList();
