@@ -17,7 +17,8 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [cost-of-a-request](cost-of-a-request.md) | What do a request and a line of JSON cost? | One pass over a line, and fewer steps for each request | Yes; its aim was missed |
 | [heirs-and-the-flush](heirs-and-the-flush.md) | Why does a lost site refuse reports in a flush? | Uneven heirs, a second takeover, a growing heap and slow successors | In part |
 | [ids-through-an-outage](ids-through-an-outage.md) | How does a nameless ship keep its id through an outage? | Old and new tracks are matched jointly | Yes; its aim was missed |
-| [impatient-senders](impatient-senders.md) | Why are accepted reports late in a deep shortage? | Their earlier attempts had timed out, so such senders' old bodies are refused | In part |
+| [impatient-senders](impatient-senders.md) | Why are accepted reports late in a deep shortage? | Their earlier attempts had timed out, so such senders' old bodies are refused | No |
+| [refusing-at-the-gate](refusing-at-the-gate.md) | How is promise 3 kept with too little CPU? | A place is held until its answer, and refusals wait for no worker | Yes |
 | [main-job](main-job.md) | What is made fast? | The p99 to a client, then CPU | Yes |
 | [first-version](first-version.md) | What is the baseline? | Commit ed44447 | Yes |
 | [simulator](simulator.md) | How is traffic made fair and awkward? | Objects keep clear, and sensors have quirks | Yes |
@@ -92,6 +93,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [cpu-outside-the-tracker](cpu-outside-the-tracker.md) | Can latency buy CPU? | A longer tick under load saved a quarter | Partly: see the entry on the tick |
 | [using-all-cores](using-all-cores.md) | How are more cores used? | More shards and a fixed heap; twice the rate | Yes |
 | [cold-start](cold-start.md) | Why is a new node slow? | The compiler; so it rehearses, and inlines less | Yes |
+| [kill-and-return](kill-and-return.md) | Where do the storm's worst seconds go? | A return no longer shows; a kill's 0.3 s are the reading of its tracks | Yes |
 | [whole-brief](whole-brief.md) | Do three nodes of two cores suffice? | With one beat for ticks and frames | Yes |
 | [bytes-path](bytes-path.md) | What do encoding and applying cost? | About half, with rows kept packed | Partly: summaries |
 | [summaries](summaries.md) | Must three replicas each make trails? | No; 45% off that stage | Yes |
@@ -99,7 +101,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [figures-of-0.6.0](figures-of-0.6.0.md) | What do 0.6.0's changes add up to? | A third or more off p99, and the same CPU | Yes |
 | [wire](wire.md) | Can requests and JSON be cheaper? | About 2% of all CPU | Yes |
 | [overload-earlier](overload-earlier.md) | Where is the queue? | At the worker; close whole areas | No, and its used cluster was a mistake |
-| [one-queue-one-deadline](one-queue-one-deadline.md) | How does a gateway refuse? | A queue for each sender, and one deadline | Yes |
+| [one-queue-one-deadline](one-queue-one-deadline.md) | How does a gateway refuse? | A queue for each sender, and one deadline | In part |
 | [overload](overload.md) | What is refused, and when? | By the whole path's delay; scans before areas | Yes |
 | [one-deadline](one-deadline.md) | Why did plain senders make it collapse? | Refusals came after they had given up. Now a report has one deadline | Yes |
 | [what-standbys-cost](what-standbys-cost.md) | What can a standby leave out? | It reuses its arrays. Leaving out trails would save under 3% | Yes |

@@ -101,14 +101,18 @@ Each of these was seen once, or only read. None has a test.
 - When a casualty is marked at two places, the second alert lacks her identity, so her cancellation may end only the first.
 - A MAYDAY for a track that has just been merged may not mark the survivor, and a PAN-PAN whose track is ended may not become `lost`.
 - After a restore, a boat that only radar sees may not be red, though an officer's MAYDAY names her.
+- A nameless aircraft that squawked 7700, from a sensor with a fast clock, once raised six alerts from six reports.
+- `ShipsNear` ranks lone plots of clutter as tracks, so they could crowd the ship that ran a casualty down out of her record.
 
 **Operations**
 
+- With 13 nodes on six cores, a shard once had no worker 35 s after pauses of its worker and successor had ended. Fourteen more rounds on a lighter load were clean.
 - A zone that was put to a starting node of 0.14.0 took effect 7 s after its client had given up, over a later put.
 - `notes-left-behind` was logged ten times. Two foundings can share one folder of backups.
 
 **Clients and feeds, from reading**
 
+- `Rhythm` never learns a gap that follows a steady run, so a harbor that is quiet at night may have its source called silent each time.
 - A feed's default spool is named by its sources, so adding a source leaves the calls that wait in the old one.
 - A feed does not start if its spool is read-only.
 - `cot` may drop the cancellations that it had saved, if its first round is partial.

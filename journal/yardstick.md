@@ -27,6 +27,7 @@ All three parts took 395 s. Shortly after 0.13.0 (0dbca967), four storms ran sid
 - **Which refusals are resent.** At first every line refused for overload was. That run collapsed, but the host was also withholding CPU, so the cause is open. Now only a reply with `Retry-After` is, unless `--insist` is given.
 - **The load's own cold start** would count as the cluster's, so it first posts to a server that saves nothing.
 - **A false `late`** would flatter the share refused. A report that is under 27 s old when it is due counts as timely, whatever the answer.
+- **Clients that never went back** to a restarted node hid its worst seconds, which an independent client showed. Each now returns once its node answers `GET /v1/cluster`, so figures from before 0.15.0 do not compare.
 - **Bursts** stop all nodes with a signal, which needs no root. A real host takes single cores, and the kernel's time too.
 
 ## The budgets
