@@ -227,6 +227,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [emergency-kinds-take-turns](emergency-kinds-take-turns.md) | When two sensors give one object different kinds of emergency, its alarm changes kind with each report | fixed |
 | [far-namesake-cancels-by-call](far-namesake-cancels-by-call.md) | A far namesake's cancellation ends a real alarm if it comes as a call or a late position | fixed |
 | [fast-clock-cancellation-ends-later-call](fast-clock-cancellation-ends-later-call.md) | If a sender's clock is fast, a repeated cancellation ends a later call | fixed |
+| [fast-feed-after-a-cut-sounds-old-calls](fast-feed-after-a-cut-sounds-old-calls.md) | After a short cut of its link, a feed with a fast clock sounds ended calls anew with no `doubt`, and holds a cancellation for a minute | **open** |
 | [feed-drops-maydays-words](feed-drops-maydays-words.md) | A feed passed on a MAYDAY without its words, so new ones neither showed nor sounded | fixed |
 | [feed-forgets-distress](feed-forgets-distress.md) | A MAYDAY ends when a connection is made again, or never shows if the ship is heard by another source | fixed |
 | [feed-marks-far-namesake-in-distress](feed-marks-far-namesake-in-distress.md) | A DSC alert makes a feed put a calm namesake far away in distress | fixed |
@@ -545,7 +546,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [one-update-under-very-many-rules](one-update-under-very-many-rules.md) | Many thousands of rules over one place can stall its shard, or fill its heap | fixed |
 | [orders-need-the-controller](orders-need-the-controller.md) | Without the controller, nobody can sign in, change a zone or write a note | **open** |
 | [pair-rules-stop-shard](pair-rules-stop-shard.md) | Twelve `meet` zones over a harbor hang its shard, and a restart then crashes every node in a loop | fixed |
-| [pause-as-checkpoints-come-together](pause-as-checkpoints-come-together.md) | At 400,000 reports a second, nodes pause for up to half a second near their fiftieth second | **open** |
+| [pause-as-checkpoints-come-together](pause-as-checkpoints-come-together.md) | Every thirty seconds, all of a busy cluster's checkpoints come together and hold up its commits | fixed |
 | [platform-assumptions](platform-assumptions.md) | A node assumed a large machine, an English locale, a `/tmp` that allows programs, a trustworthy `/dev/shm` and no suspension | fixed |
 | [precompile-overfills-port-machine](precompile-overfills-port-machine.md) | `precompile` needed more than a port's machine's 4 GiB, and could get the node beside it killed | fixed |
 | [readers-stall-as-a-node-returns](readers-stall-as-a-node-returns.md) | The readers that came back with a busy node drew their backlog from the leaders, and once everything stood still for 3 s | fixed |
@@ -800,7 +801,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
 | [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | fixed |
 | [resends-through-a-balancer-can-be-late](resends-through-a-balancer-can-be-late.md) | If a node dies in an overload, what sensors resend through a balancer can be refused, and saved over 3 s after its first attempt | **open** |
-| [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can warm up for minutes, or be given work too soon | **open** |
+| [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can take half a minute to help, or be given work too soon | **open** |
 | [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
 | [screens-scatter-at-scale](screens-scatter-at-scale.md) | With 500 screens and 1,000,000 reports a second, screens scatter over the nodes and fall up to 11 s behind | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
@@ -1091,6 +1092,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [panel-live-while-picture-frozen](panel-live-while-picture-frozen.md) | The selected ship's panel said Live under the warning of a frozen picture | fixed |
 | [passages-refuse-short-period](passages-refuse-short-period.md) | "Who was here?" refuses a period under 14.4 minutes | fixed |
 | [pasted-identities-never-match](pasted-identities-never-match.md) | A column of ships pasted into a watch list is saved as one identity, or refused | fixed |
+| [pasted-list-drops-mmsi-column](pasted-list-drops-mmsi-column.md) | A pasted watch list lost its MMSIs in silence if their column was headed `MMSI_No` | fixed |
 | [pasted-table-is-refused](pasted-table-is-refused.md) | A pasted table of MMSIs is refused for its heading or its names | fixed |
 | [playback-lists-oldest-alerts](playback-lists-oldest-alerts.md) | Playback lists only the 200 oldest alerts, keeps old ones after Load, and gives them today's names | fixed |
 | [playback-panel-lags-its-symbol](playback-panel-lags-its-symbol.md) | In Playback, a fast ship's stated position can be a mile behind her symbol | **open** |
@@ -1140,6 +1142,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [cleared-voyage-stays](cleared-voyage-stays.md) | A ship that cleared every field of its voyage kept its old destination | fixed |
 | [close-interrupts-consumer](close-interrupts-consumer.md) | Closing a reader interrupts its consumer, which closes any channel that it is writing | fixed |
 | [cot-relay-frozen-node](cot-relay-frozen-node.md) | When its node freezes, `cot` leaves TAK without a picture for 31 s, and never removes the tracks that ended meanwhile | fixed |
+| [cot-stays-on-cut-off-node](cot-stays-on-cut-off-node.md) | `cot` forgot the other nodes just as its own was cut off | fixed |
 | [csv-beacon-test-raises-emergency](csv-beacon-test-raises-emergency.md) | A beacon's routine test, read from a table, raised an emergency | fixed |
 | [csv-hemisphere-ignored](csv-hemisphere-ignored.md) | A table's hemisphere columns are ignored, which puts ships on another continent | fixed |
 | [csv-minutes-column-ignored](csv-minutes-column-ignored.md) | A table's columns of minutes are ignored, which puts ships up to 100 km off | fixed |
@@ -1151,6 +1154,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [cut-gzip-tracks-nothing](cut-gzip-tracks-nothing.md) | A gzip file that is cut short gives nothing | fixed |
 | [direction-finders-not-in-sensors](direction-finders-not-in-sensors.md) | Direction finders are not in the list of sensors, so a dead one is not noticed | fixed |
 | [drone-sent-to-plotters-as-boat](drone-sent-to-plotters-as-boat.md) | `nmea` sends a drone that states no `kind` as a craft on the water | fixed |
+| [dsc-radio-silent-after-cancellation](dsc-radio-silent-after-cancellation.md) | One cancellation made a healthy DSC radio `silent` | fixed |
 | [eta-without-hour-dropped](eta-without-hour-dropped.md) | A ship's ETA is dropped if it states a day and no hour | fixed |
 | [exercise-turns-buoys-into-ships](exercise-turns-buoys-into-ships.md) | In an exercise, buoys and satellite positions became live ships, and raised alarms | fixed |
 | [export-hangs-on-frozen-node](export-hangs-on-frozen-node.md) | `export` and other requests hang for good if their node freezes in the middle of a reply | fixed |
@@ -1187,6 +1191,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [late-voyage-replaces-new](late-voyage-replaces-new.md) | A late message puts a ship's old destination, draught and ETA on its live track | fixed |
 | [late-voyage-replaces-repeated-one](late-voyage-replaces-repeated-one.md) | A late message replaced a destination that the ship had repeated since, for up to 30 minutes | fixed |
 | [link-joined-in-mid-line-never-read](link-joined-in-mid-line-never-read.md) | A feed that joined a link in the middle of a message could read nothing from it, and said so only in passing | fixed |
+| [listening-output-takes-back-to-nobody](listening-output-takes-back-to-nobody.md) | A restarted output on `tcp-listen://` took its targets back before the plotter had reconnected | fixed |
 | [local-time-misdated-when-clocks-go-back](local-time-misdated-when-clocks-go-back.md) | With `--zone`, the hour that comes twice is dated an hour early | fixed |
 | [log-hour-read-as-year](log-hour-read-as-year.md) | A syslog stamp's hour is read as the year | fixed |
 | [marine-radar-backlog-dated-now](marine-radar-backlog-dated-now.md) | After a stalled link, a marine radar's oldest targets are saved as the newest | fixed |
@@ -1295,6 +1300,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [sender-test-hangs-the-build](sender-test-hangs-the-build.md) | A test of the Java client could hang the whole build | fixed |
 | [sender-test-hangs](sender-test-hangs.md) | A test of the Java sender could hang for ever | fixed |
 | [sign-out-test-leaks-its-request](sign-out-test-leaks-its-request.md) | A browser test of a sign-out that cannot reach the cluster failed now and then | fixed |
+| [silent-radio-is-counted-as-a-call](silent-radio-is-counted-as-a-call.md) | A test of calls through a restart failed on a slow machine | fixed |
 | [slow-uploads-test-fails-cold](slow-uploads-test-fails-cold.md) | A test of slow uploads failed now and then on a busy machine | fixed |
 | [tests-narrowed-by-fixes](tests-narrowed-by-fixes.md) | Some tests of logs and the archive became less strict as their bugs were fixed | fixed |
 | [tests-pass-either-way](tests-pass-either-way.md) | Five tests of open bugs passed either way, and two tests could skip themselves | fixed |
