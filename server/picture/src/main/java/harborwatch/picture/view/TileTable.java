@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +68,9 @@ final class TileTable {
     private final Int2ObjectOpenHashMap<Commit> lastCommits = new Int2ObjectOpenHashMap<>();
 
     private ShardCounters snapshotsDependOn = ShardCounters.ZERO;
+    /** Null once any track may have changed. */
+    private @Nullable ShardsByTile shardsByTile;
+
     private Area area = Area.NOTHING;
     private Area.Lookup lookup = area.lookup();
     private long stamp = 1;
@@ -84,6 +86,7 @@ final class TileTable {
 
     /** What is new to the area gets only the tracks that change, until each shard's are {@link #fill filled in}. */
     void confineTo(Area next) {
+        shardsByTile = null;
         boolean shrinks = !next.covers(area);
         area = next;
         lookup = next.lookup();
@@ -165,21 +168,12 @@ final class TileTable {
     }
 
     Set<Integer> shardsOfTracksIn(Bbox box) {
-        var shards = new TreeSet<Integer>();
-        var transits = new HashSet<Transit>();
-        List<Tile> found = tilesIn(box, EnumSet.allOf(Layer.class));
-        found.add(overdue);
-        for (Tile tile : found) {
-            for (Entry entry : tile.entries) {
-                if (entry != null && entry.isIn(box)) {
-                    shards.add(entry.shard);
-                    if (entry.transit != null && transits.add(entry.transit)) {
-                        entry.transit.transfers().forEach(transfer -> shards.add(transfer.toShard()));
-                    }
-                }
-            }
+        if (shardsByTile == null) {
+            shardsByTile = new ShardsByTile();
         }
-        return shards;
+        return shardsByTile.in(box, tilesIn(box, EnumSet.allOf(Layer.class)), overdue).stream()
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Those that have one of the tracks, or have been sent it. */
@@ -193,6 +187,7 @@ final class TileTable {
     }
 
     void apply(Commit commit) {
+        shardsByTile = null;
         watched.pick(commit, lookup, (rows, picked) -> putAll(rows, picked, commit.shard(), commit.epoch()));
         lastCommits.put(commit.shard(), commit);
         Transit transit = Transit.of(commit);
@@ -215,6 +210,7 @@ final class TileTable {
 
     /** Adds a shard's tracks in a part of the area. The commits after the snapshot must follow, even those that were applied before. */
     void fill(ShardSnapshot snapshot, Area part) {
+        shardsByTile = null;
         int shard = snapshot.shard();
         Area.Lookup inPart = part.lookup();
         Consumer<TrackRows> add = rows -> putAll(
@@ -249,12 +245,14 @@ final class TileTable {
 
     /** Drops a shard's tracks, so that a later {@link #load} brings them back. */
     void unload(int shard) {
+        shardsByTile = null;
         lastCommits.remove(shard);
         matching(entry -> entry.shard == shard).forEach(this::remove);
     }
 
     /** Due about once a second. */
     void sweep(long logTime) {
+        shardsByTile = null;
         sweepTransits(logTime);
         markRenamed();
         tombstones.expire(logTime);

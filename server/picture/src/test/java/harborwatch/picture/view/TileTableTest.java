@@ -2,6 +2,7 @@ package harborwatch.picture.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harborwatch.model.Bbox;
 import harborwatch.model.ByteWriter;
 import harborwatch.model.CellMap;
 import harborwatch.model.Kind;
@@ -47,6 +48,21 @@ class TileTableTest {
         table.load(snapshotWithATransfer(START + 60_000));
 
         assertThat(table.find(TRACK)).isNull();
+    }
+
+    @Test
+    void aBoxNeedsTheShardsOfItsOwnTracksAsTheyAreNow() {
+        var around = new Bbox(220_000_000, 380_000_000, 240_000_000, 400_000_000);
+        var partOfItsTile = new Bbox(229_999_990, 389_999_990, 230_000_010, 390_000_010);
+        var restOfItsTile = new Bbox(230_000_010, 390_000_010, 230_000_020, 390_000_020);
+        table.load(snapshotWithATransfer(START));
+        assertThat(table.shardsOfTracksIn(around)).containsExactly(0, 1);
+        assertThat(table.shardsOfTracksIn(partOfItsTile)).containsExactly(0, 1);
+        assertThat(table.shardsOfTracksIn(restOfItsTile)).isEmpty();
+
+        table.apply(endOnTheReceiver());
+
+        assertThat(table.shardsOfTracksIn(around)).isEmpty();
     }
 
     private static ShardSnapshot snapshotWithATransfer(long logTime) {
