@@ -199,4 +199,4 @@ No phase refused as much as 0.05%.
 - **The return is now the dearest phase.** The restarted node compiles about as much as it did before there was a precompiled build. Why it gains less than a new cluster is not traced.
 - **A calm report still waits 27 ms,** for the beat.
 
-The national service was not profiled again.
+The national service has [tables of its own](national-worst-seconds.md) for 0.15.0.

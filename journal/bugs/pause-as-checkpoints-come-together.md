@@ -6,11 +6,11 @@
 - Test: `CheckpointScheduleTest.logsThatStartTogetherSpreadTheirCheckpointsOverTheInterval`, `CheckpointScheduleTest.logsThatALoadHasMadeWriteTogetherGoBackToTheirOwnMoments`
 
 **How it showed.** At 400,000 reports a second, nodes [paused for up to half a second](../cost-of-0.12.0.md#the-pause-in-second-50) near their fiftieth second. In the national service, sixty replicas wrote 2 GB of checkpoints
-within two seconds, and a log's own write then took up to 0.58 s.
+within two seconds, and in such bursts a log's own write took up to 0.58 s.
 
 **The cause.** Each replica counted its interval from its last checkpoint, and the first ones all fell within a third of it. A rise in the load made all write early at once, which put them in step for good.
 
-**The fix.** Each replica has its own moment in the interval, and goes back to it. The most in two seconds fell to between 0.55 and 0.79 GB.
+**The fix.** Each replica has its own moment in the interval, and goes back to it. The most in two seconds fell to between 0.52 and 0.79 GB.
 
 **What that did not cure.** Single writes still took up to 0.6 s, on a disk that six nodes shared and a host that was busy. So it is not shown that this was the whole cause of the pause.
 

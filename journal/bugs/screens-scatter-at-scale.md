@@ -13,3 +13,6 @@ The nodes then sent each other up to 290 MB a second for the picture, against 90
 
 **The likely cause.** One thread applies every row for all of a node's screens. When it is slow, a screen gives up and opens on another node, which must load that coast and follow it too, and so becomes slower.
 This was not proved. [Screens by area](../screens-by-area.md) has the design.
+
+One cause that such a cluster has is now mended: [each move of a cell stalled the views](views-stall-when-cells-move.md). Twelve machines have not been tried since.
+Six nodes with `yardstick national --set shards_per_node=3` show what is left on one machine: screens wait over 3 s in the first 10 s, while the stream takes 0.9 to 1.4, and `StaleAreas.find` still takes 1 to 1.5% of all CPU.
