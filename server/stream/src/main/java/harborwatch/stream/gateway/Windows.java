@@ -67,9 +67,6 @@ public final class Windows {
     /** The mean wait that is asked of a sender of whom as much is refused as the node serves. */
     private static final double RETRY_AFTER_S = 2;
 
-    /** Nobody knows how long a shortage will last, so the mean wait is at most that, and this part of what it has lasted. */
-    private static final double PART_OF_SHORTAGE = 0.5;
-
     private static final long SHORTAGE_ENDS_AFTER_MS = 5_000;
     private static final int LONGEST_MEAN_RETRY_AFTER_S = 20;
     /** What came back sooner would look like a resend after a timeout, which goes first at the gateway and at the worker. */
@@ -191,9 +188,7 @@ public final class Windows {
                 window.refusedInMs = refusedBytes > servedBytes ? nowMs - givenAtMs : 0;
                 long inTime = nowMs - givenAtMs > SLOWEST_ANSWER_MS ? 0 : servedBytes;
                 window.onAnswer((double) inTime, (double) (refusedBytes - servedBytes), nowMs);
-                // The narrow window is there to bound the wait. It must not shrink for what workers thin out in time.
-                double thinned = inTime > 0 && refusedBytes > 0 && !hasCoresToSpare() ? (double) refusedBytes : 0;
-                all.onAnswer((double) inTime + thinned, 0, nowMs);
+                all.onAnswer((double) inTime, 0, nowMs);
                 // The limit lies further on, perhaps in a link that the refused rows have crossed for nothing.
                 if (window.refusedInMs > 2 * SLOW_ANSWER_MS && window.refusedOverServed > 0) {
                     window.floodedAtMs = nowMs;
@@ -286,9 +281,9 @@ public final class Windows {
         double refusedOverServed =
                 window.putOff.at(nowMs) * MEMORY_MS / RECENT_MS / (all.servedBytes + LEAST_SCALE * fixedBytes + 1);
         window.putOff.add(bytes, nowMs);
-        double longestS = Math.min(
-                RETRY_AFTER_S + PART_OF_SHORTAGE * (double) (nowMs - window.shortSinceMs) / 1_000,
-                LONGEST_MEAN_RETRY_AFTER_S);
+        // Nobody knows how long a shortage will last, so the wait is not much longer than it has lasted.
+        double longestS =
+                Math.min(RETRY_AFTER_S + (double) (nowMs - window.shortSinceMs) / 1_000, LONGEST_MEAN_RETRY_AFTER_S);
         double jitter = 1 + HashCommon.murmurHash3(source + (int) (nowMs / SAME_JITTER_MS)) / 0x1p32;
         double meanS = Math.min(RETRY_AFTER_S * refusedOverServed * refusedOverServed, longestS);
         return (int) Math.max(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harborwatch.model.AwakeTime;
 import harborwatch.stream.gateway.SenderQueues.Turn;
+import harborwatch.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -171,7 +172,7 @@ class SenderQueuesTest {
         run(2_000);
 
         assertThat(IntStream.range(0, 100).map(sensor -> windows.putOff(0, BODY_BYTES, sensor)))
-                .allMatch(seconds -> seconds <= 5);
+                .allMatch(seconds -> seconds <= 6);
     }
 
     @ParameterizedTest
@@ -286,7 +287,17 @@ class SenderQueuesTest {
 
     @Test
     void oneRefusedBodyAmongSlowlySavedOnesIsNoFlood() {
-        answerMs = 1_300;
+        refuseOneAmongAnswersOf(1_300);
+    }
+
+    @Test
+    @KnownBug("slow-answers-close-the-window")
+    void norIsItIfTheyTakeOverTwoSeconds() {
+        refuseOneAmongAnswersOf(2_200);
+    }
+
+    private void refuseOneAmongAnswersOf(long ms) {
+        answerMs = ms;
         Sender sender = sender(6);
         run(5_000);
 
@@ -395,16 +406,17 @@ class SenderQueuesTest {
     }
 
     /** Reading it all would take twice the loop's time, though the workers have room. */
-    @Test
-    void aLoopThatCannotReadAFloodShedsEnoughToAnswerInTime() {
+    @ParameterizedTest
+    @CsvSource({"1, 1000", "1.6, 650"})
+    void aLoopThatCannotReadAFloodShedsEnoughToAnswerInTime(double crowding, long withinMs) {
         readMs = 10;
         shedMs = 1;
-        crowding = 1.6;
+        this.crowding = crowding;
         Sender flood = sender(200);
         run(20_000);
 
         assertThat(flood.read).isGreaterThan(1_000);
-        assertThat(flood.waitsMs).allMatch(ms -> ms < 650);
+        assertThat(flood.waitsMs).allMatch(ms -> ms < withinMs);
     }
 
     @Test
