@@ -67,12 +67,17 @@ The heavy load is 225,000 a second in binary and 750 officers, on nodes of two c
 | cause | cure | gain by itself |
 | --- | --- | --- |
 | The thread that fetches the heap's pages holds a lock that every mapping of memory needs. On a host that is slow to supply pages, opening the logs took 3.5 s for 0.2 s of CPU. | It rests between calls | Logs are open after 1.3 to 3.8 s, against 4.1 to 6.0 whenever the host was slow |
-| The node waited up to 20 s for idle compilers, which under a load never are. The rehearsal had no limit, and once took 134 s. | 9 s for both, and 30 s for the rehearsal alone | 6.5 s at the heavy load. The two handovers' p99 was 255 and 367 ms, against 363 and 321. |
+| The node waited up to 20 s for idle compilers, which under a load never are. The rehearsal had no limit, and once took 134 s. | 9 s for both, unless the rehearsal itself takes longer. That ends after 60 s. | 6.5 s at the heavy load. The two handovers' p99 was 255 and 367 ms, against 363 and 321. |
 | The controller waited 5 s more, for a warm-up that was over | The time in which it stood by counts, unless another node is still starting. A node that has only woken waits as before. | 5 s |
 | [A neighbour was called slow](bugs/returning-node-starves-its-neighbour.md) | A start on the same machine is excused | Up to four handovers |
 
 Resting for as long as each call had taken was tried first. Catching up then met pages that had not been fetched, and paused for up to 200 ms. The rest is now 1 ms, and such pauses, of up to 330 ms, still come while the node has no worker.
 Touching the pages from Java would take no such lock, but would crash the node if the range were ever not the heap's.
+
+**A fixed 9 s was wrong for a node that is short of CPU.** With six nodes on three cores, a returning site rehearsed for 25 s, and was handed workers with its compilers' queues still full. Those shards stalled for 11 s, and the worst 10 s p99 was 4.9 s,
+against 1.4 s on 0.14.0. So the compilers now get twice what the rehearsal has overrun. That gave 2.1 s with 0.3% refused, against 1.2 s and none before any of this, in one pair. The overload's rules changed between those builds too.
+
+In one run of the national service, with the fixed 9 s, the returned nodes opened their ports after 19 and 21 s and had warmed up after 30. They seem to have led no shard after 40 s, which is not traced.
 
 **What stands in the way.** What is left is computing: about 32 CPU seconds of catching up, rehearsing and compiling, on whatever cores the load leaves.
 
@@ -90,6 +95,8 @@ The training now has zones, and the rehearsal has zones, ten screens and the rea
 | CPU for a report, µs | 25.7, 28.3 | **24.0, 24.6** |
 | Worst 10 s p99 to the stream; to a screen, ms | 1,431; 1,391 and 647; 791 | 1,207; 1,503 and 527; 691 |
 | CPU before the load, seconds over three nodes | 81, 76 | 83, 85 |
+
+The national service itself then refused 12 and 21% of its first 10 s, against 27%, and its compilers took 11.0 µs a report for 13.9. Zones were made cheaper meanwhile too.
 
 It costs a new cluster up to 3 s before it is ready, and gains nothing where there are no zones or screens.
 

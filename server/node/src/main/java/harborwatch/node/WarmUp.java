@@ -18,9 +18,9 @@ final class WarmUp {
     /** However light its load, a worker whose code has never run takes over a second for its first step. */
     private static final long LONGEST_BESIDE_LIGHT_LOAD_MS = 5_000;
     /** A node that is short of CPU would take minutes, while the others met the next fault alone. */
-    private static final long LONGEST_AMID_LOAD_MS = 30_000;
+    private static final long LONGEST_AMID_LOAD_MS = 60_000;
     /** With the rehearsal's own time. Under a load the compilers are never quite idle, and they get to the hottest code first. */
-    private static final long LONGEST_FOR_COMPILERS_AMID_LOAD_MS = 9_000;
+    private static final long USUAL_AMID_LOAD_MS = 9_000;
     // A node that never gets prompt is still better than none.
     private static final long LONGEST_PROBE_MS = 30_000;
 
@@ -71,8 +71,8 @@ final class WarmUp {
                 () -> monotonicMs.getAsLong() > startedMs + LONGEST_FOR_PORT_MS || (mayEndOutage && highestLoad() > 0));
         if (busy) {
             rehearsal.accept(() -> monotonicMs.getAsLong() >= startedMs + LONGEST_AMID_LOAD_MS);
-            Compilation.awaitIdleCompilers(
-                    () -> monotonicMs.getAsLong() >= startedMs + LONGEST_FOR_COMPILERS_AMID_LOAD_MS);
+            long endMs = startedMs + compiledWithinMs(monotonicMs.getAsLong() - startedMs);
+            Compilation.awaitIdleCompilers(() -> monotonicMs.getAsLong() >= endMs);
         } else if (highestLoad() == 0) {
             runWhileIdle(rehearsal.andThen(Compilation::awaitIdleCompilers), probe, startedMs);
         } else if (!hasWorker.getAsBoolean()) {
@@ -83,6 +83,11 @@ final class WarmUp {
                     .accept(() -> monotonicMs.getAsLong() >= endMs || hasWorker.getAsBoolean());
         }
         finish(startedMs);
+    }
+
+    /** A rehearsal that took longer than usual was short of CPU. So were the compilers, and so would a cold worker be. */
+    static long compiledWithinMs(long rehearsedMs) {
+        return USUAL_AMID_LOAD_MS + 3 * Math.max(0, rehearsedMs - USUAL_AMID_LOAD_MS);
     }
 
     /** If the whole cluster was down, its senders are waiting, and not even the port's rehearsal may hold them up. */

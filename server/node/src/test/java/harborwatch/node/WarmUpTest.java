@@ -149,8 +149,14 @@ final class WarmUpTest {
                 },
                 drillThatIsSlowUntil(0));
 
-        assertThat(nowMs).isEqualTo(30_000);
+        assertThat(nowMs).isEqualTo(60_000);
         assertThat(warmUp.isDone()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 4000", "9000, 0", "20000, 22000"})
+    void theCompilersOfANodeThatIsShortOfCpuGetMoreTime(long rehearsalMs, long furtherMs) {
+        assertThat(WarmUp.compiledWithinMs(rehearsalMs) - rehearsalMs).isEqualTo(furtherMs);
     }
 
     private void rehearse(BooleanSupplier cutShort) {
