@@ -40,6 +40,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [twelve-machines](twelve-machines.md) | Do twelve machines carry 4,000,000 a second through a power cut? | No: 750,000 with their screens, and with some long doubles | Yes |
 | [second-redesigns-under-trial](second-redesigns-under-trial.md) | Do the later redesigns of 0.14.0 hold beside 0.13.0? | Yes, after three fixes | Yes |
 | [late-in-a-cold-overload](late-in-a-cold-overload.md) | Why were a new national cluster's first seconds late? | Mostly the load, which started late; also resends, which got their time anew | Yes |
+| [memory-of-the-tests](memory-of-the-tests.md) | Why did the tests take 100 GB? | Each node took its whole heap at once; now 55 GB | Yes |
 | [cost-of-0.15.0](cost-of-0.15.0.md) | What did the fixes cost? | About 4% of the storm's work for the CPU | Yes |
 
 ## Logs, commits and the cluster
@@ -94,6 +95,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [using-all-cores](using-all-cores.md) | How are more cores used? | More shards and a fixed heap; twice the rate | Yes |
 | [cold-start](cold-start.md) | Why is a new node slow? | The compiler; so it rehearses, and inlines less | Yes |
 | [kill-and-return](kill-and-return.md) | Where do the storm's worst seconds go? | A return no longer shows; a kill's 0.3 s are the reading of its tracks | Yes |
+| [national-worst-seconds](national-worst-seconds.md) | Where do the national service's worst seconds go? | Zones, checkpoints and views were mended; with a site lost, the CPU is too little | Yes |
 | [whole-brief](whole-brief.md) | Do three nodes of two cores suffice? | With one beat for ticks and frames | Yes |
 | [bytes-path](bytes-path.md) | What do encoding and applying cost? | About half, with rows kept packed | Partly: summaries |
 | [summaries](summaries.md) | Must three replicas each make trails? | No; 45% off that stage | Yes |

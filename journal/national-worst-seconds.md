@@ -4,7 +4,7 @@
 **Both are still missed:** the last two runs refused 9.0 and 5.6% from the first second, where the first refused 11.7, and all three had about 3 s.
 
 All runs are at full size, on a 32-core AMD EPYC virtual machine, with the yardstick's `--row 1 --spans ...`. A temporary build logged each half second's slowest write, step, commit and round of the views.
-All but two runs were under async-profiler. In ten of the eighteen, the host withheld from 29 to some 300 CPU seconds, so only their counts and shares mean much. None lost or doubled a report.
+All but two runs were under async-profiler. In ten of the eighteen, the host withheld from 29 to some 300 CPU seconds, so only their counts and shares mean much. Sixteen lost and doubled nothing, and the other two's summaries were cut off.
 
 ## Where the time goes
 
