@@ -208,3 +208,39 @@ The same reader went through each changed or removed assertion since 0.14.0.
 | `BoatsInMasksTest`'s turbine, which is new | Its expected failure is gone, and rightly: the 200 seeds now pass. The suite plays ten of them. |
 | `OfficersCallsTest`, `LatePositionsTest`'s beacon from the future | Both are new, and one answer in each was reversed with its rule. Each is still asserted exactly. |
 | The others | Only signatures, or more rows. |
+
+## With the new gateway
+
+Each eased case of `SenderQueuesTest` was also run in its old form against the new code. Those figures are of the test's model.
+
+| test | verdict | what is worse for a user |
+| --- | --- | --- |
+| `SenderQueuesTest.oneRefusedBodyAmongSlowlySavedOnes…` (answers in 2.2 s, now 1.3 s) | **Looser.** The old form has 38 of 61 bodies refused, where it wanted none. | While answers take 2 to 3 s, a steady sender gets 429 for all beyond the window's fixed part, though workers would save it. An open bug, now filed as `slow-answers-close-the-window`, with the old case as its test. |
+| `…aSendersUsualLoadIsReadAgain…` (recovery in 2 s, now 4.5 s, with answers in 1.5 s) | **Looser.** The old form has 5 of 40 refused. | Refusals go on for up to 2.5 s longer after a flood. The same file. |
+| `…aSenderWithinTheFixedWindowIsHeldBack…` (at least 10 read, now 6) | **Looser.** | Fewer bodies are tried while slow workers refuse nearly all. No bug. |
+| `…ofAFloodLittleMore…` (700 ms, now 1,000) | **Looser.** | A flood's first refusals take 0.9 s, not 0.6. Within the manual's second, so no bug. |
+| `…aLoopThatCannotReadAFlood…` (now on crowded cores) | **Looser.** With cores to spare, waits are 924 ms, over its 650. | The same 0.3 s. That case is now tested again, with a limit of 1 s. No bug. |
+| `…aShardWithNoWorker…` | As strict together with the new `RouterTest.aBatchIsStranded…`. The old form has 2,796 of 3,000 refused, so all rests on the router's signal. | A shard that answers slowly is not "out": see the first row. On crowded cores a dead shard may cost others' reports for 2 s, which a new test allows. |
+| `…aBurstIsAbsorbedAsFarAsASecondAllows…` | Stricter on the wait, and the same burst is read. | A burst that needs 0.9 to 2.5 s of room now gets 429. Documented. |
+| `…oneFlushIsAskedToWait…` (added the same day; 5 s, then 6) | **Looser.** The limit followed a change of the code. | `Retry-After` grows twice as fast in a shortage, so more of a flush's older reports can expire while their sender waits. On real processes, one run of a flush of 2,250,000 reports still saved all, with waits of up to 5 s. No bug. |
+| `…slowUploads…`, `…aBodyIsNotShedBecause…`, `…untilTheWorkersAnswer…` | As strict; the last is no longer a known bug. | |
+| `…aSenderThatGivesUp…`, `FloodedGatewayTest.whatMayHaveUsedUpItsTime…` | Rightly removed with their rule (O15). | |
+| `RouterTest.makesNoMoreAttemptsForASenderThatHasGone` | Rightly removed; the opposite rule has a test. | |
+| `FloodedGatewayTest.liveReportsAreReadBesideABacklog…` | As strict for live reports; the rest follows the new rule (O14). | |
+| `BusyGatewayTest`: four tests of repeats now send a header | **Looser, with a promise that was narrowed** (I4). | Short of CPU, a plain repeat of over 2 KiB gets 429, not "saved". With cores to spare it can too, after 0.95 s. No wrong answer, and it is in the manual and changelog. |
+| `BusyGatewayTest.anyRepeatIsConfirmed…` (new) | It resends until there is no 429, so it shows only "at some attempt". | |
+| `IngestTest`: two tests of memory | As strict. They reach the memory's bound by a shard that is out. | |
+| `LoadRig` | As strict: no limit changed, and it follows the real gateway. Its crowding is exact and at once, which the real one's is not. | |
+| `HastySensor`, `TestServer`, `SimulatedReplica`, `SimulatedShard`, `World` | As strict: only new arguments. | |
+| `UpdateReaderTest.aReaderMovesToANode…` (4 s, now 30) | Looser in time than the known bug's test, which never passed. No time is promised. | |
+| `BrowserPolicyTest.soIsOneThatWasOpenedUnderItsFullName` | Rightly replaced: it wanted an unsafe rule. No test now sends a request from an announced name and expects it to be allowed. | |
+| `FormerlyTest.soItDoesAfterASecondOutage`, `CasualtyRecordsTest.soDoThose…`, `FeedTest.whatAFeedOnASlowClock…`, `ReadinessTest`, `ContainerTest` | Known bugs' tests, restated for their fixes. As strict or stricter. | |
+| `SenderTest`, `ProxyTest`, other `UpdateReaderTest` cases, the feeds' `FakeNode` | As strict. Their clocks stand still where time is not the subject, and a resend is no second report. | |
+| `SharedAlertsTest`, `ZonesTest`, `storm.test.ts` | As strict on calls and zones. They leave out a quiet sensor's alert, which is right on a slow machine, so they would not notice a false one. | |
+| `FullDiskTest`, `LogFixture`, `PlacementTest`, `GossipTest`, `NmeaRelayTest`, `HeapSizeTest` | As strict. | |
+| `SteadilyLateShipTest`, `SourceHealthTest`, `RehearsalTest`, `ClientPortTlsTest`, `typed-identities`, and tests that only lost their mark of a known bug | Stricter. | |
+| The yardstick | Stricter: it counts the first seconds, and fails on promise 3. Its clients now go home, so older figures do not compare. | |
+
+**Chance.** The new tests of the gateway, client and feed ran side by side on three cores for 90 s (940 cases, 2 to 18 rounds of each), and those of nginx, gossip, the rehearsal and ended doubles for 60 s. None failed. The browser's were only read.
+
+**Slow answers on real processes.** One node got 60,000 reports a second while each sync was delayed by 350 and then 450 ms, 12 s each, in one run of each build. It saved 458,000 and answered within 3.2 s. 0.14.0 saved 528,000, and took up to 4.1 s. So the real cost was far below the model's. With 250 ms they were alike.

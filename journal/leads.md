@@ -106,6 +106,8 @@ Each of these was seen once, or only read. None has a test.
 
 **Operations**
 
+- One shard that is slow, but answers, may close a gateway's window for the other shards' reports.
+- `Lineup` charges the rules' budget a sixteenth of what the old search did, even where many ships share a latitude.
 - With 13 nodes on six cores, a shard once had no worker 35 s after pauses of its worker and successor had ended. Fourteen more rounds on a lighter load were clean.
 - A zone that was put to a starting node of 0.14.0 took effect 7 s after its client had given up, over a later put.
 - `notes-left-behind` was logged ten times. Two foundings can share one folder of backups.

@@ -25,3 +25,5 @@ A review of the manual of 0.6.0 found 21 such places. The brief's wording stands
 | W19 | No recovery time for a large worker, and no long run. | Bugs: [a full worker](bugs/full-worker-slow-to-take-over.md), [memory](bugs/c3-native-memory-may-grow.md) and [the highest rate](bugs/c6-untraced-collapses.md). |
 | W20 | Cursors come only every second, and binary updates have no names. | A cursor comes after each batch, and the OpenAPI file says so. Names in binary updates would be a new feature; views and JSON have them. |
 | W21 | An upgrade stops the feeds, which then miss messages. | Still so. A receiver does not keep what nobody reads, and two feeds cannot share a port. It is not shown to be unavoidable. |
+
+One promise of the manual became narrower in 0.15.0. A plain repeat of over 2 KiB can get 429 from a node that is short of CPU, where it used to count as saved. [Looking for repeats](refusing-at-the-gate.md) made such refusals late, and promise 3 outranks it.
