@@ -575,6 +575,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [two-running-histories-stall-unexplained](two-running-histories-stall-unexplained.md) | If a vouched-away node wakes while another is down, logs stay leaderless, `status` gives no reason and a vouch does nothing | fixed |
 | [unreadable-sector](unreadable-sector.md) | An unreadable sector keeps a replica from catching up or from starting, unseen | fixed |
 | [upgrade-from-0-13-lacks-later-safety](upgrade-from-0-13-lacks-later-safety.md) | Until an upgrade from 0.13.0 is finalized, some faults stop service, or store a report twice | **open** |
+| [views-stall-when-cells-move](views-stall-when-cells-move.md) | With over sixteen shards, each move of a cell stalls a node's screens | fixed |
 | [votes-split-as-ranks-change](votes-split-as-ranks-change.md) | After several workers were lost at once, a split vote could double a takeover | fixed |
 | [wide-collision-rule-stalls-harbor](wide-collision-rule-stalls-harbor.md) | One wide `collision` rule over a busy harbor stalls its reports, distress too, for over 4 s | fixed |
 | [wide-view-freezes-open-views](wide-view-freezes-open-views.md) | One view of the whole coast froze its node's other screens, on links with twice the room that the load needed | fixed |
@@ -777,6 +778,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [e6-refused-after-own-flood](e6-refused-after-own-flood.md) | A sender stays refused after its own flood has ended, while another floods | fixed |
 | [e7-cold-cluster-is-late](e7-cold-cluster-is-late.md) | Three new nodes that share one core delay or refuse their first reports | fixed |
 | [e9-full-load-refused-in-part](e9-full-load-refused-in-part.md) | With some seeds, or beside other work, `faults whole-brief` leaves more than its 1% of timely reports unsaved | **open** |
+| [ended-doubles-prolong-an-overload](ended-doubles-prolong-an-overload.md) | With zones, an overload's ended tracks use up the rules' time, which delays alerts and prolongs the overload | fixed |
 | [expired-rows-keep-worker-overloaded](expired-rows-keep-worker-overloaded.md) | Two expired rows a second keep an idle worker strained, so it refuses another sender's new objects | fixed |
 | [f8-ships-leave-screen-in-flood](f8-ships-leave-screen-in-flood.md) | In a large flood, 2% of the known ships can leave the screen | **open** |
 | [flood-beyond-what-nodes-receive](flood-beyond-what-nodes-receive.md) | When a plain flood brings more bytes than the nodes can receive, requests time out, distress in them goes unconfirmed, and what is saved is late | **open** |
@@ -801,12 +803,13 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
 | [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | fixed |
 | [resends-through-a-balancer-can-be-late](resends-through-a-balancer-can-be-late.md) | If a node dies in an overload, what sensors resend through a balancer can be refused, and saved over 3 s after its first attempt | **open** |
-| [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can take half a minute to help, or be given work too soon | **open** |
+| [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can take most of a minute to help, or be given work too soon | **open** |
 | [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
 | [screens-scatter-at-scale](screens-scatter-at-scale.md) | With 500 screens and 1,000,000 reports a second, screens scatter over the nodes and fall up to 11 s behind | **open** |
 | [silence-taken-for-full-links](silence-taken-for-full-links.md) | A worker whose standbys were silent for half a second could refuse reports as `overload`, though it had no load | fixed |
 | [site-loss-refuses-reports](site-loss-refuses-reports.md) | After a site is lost at the national peak, its successors refuse reports that could have waited | **open** |
 | [site-lost-at-peak-is-late](site-lost-at-peak-is-late.md) | A site that falls silent amid a deep overload can delay reports by over 3 s | fixed |
+| [slow-answers-close-the-window](slow-answers-close-the-window.md) | While answers take 2 to 3 s, as from a very slow disk or shard, a node refuses reports that it could have published in time | **open** |
 | [spare-shards-are-late](spare-shards-are-late.md) | At the national load, a new cluster delays accepted reports by over 3 s in its first seconds | fixed |
 | [standbys-apply-every-row](standbys-apply-every-row.md) | Standbys apply every row themselves, since the worker's reads leave its summaries empty | fixed |
 | [strain-refuses-what-could-wait](strain-refuses-what-could-wait.md) | A new cluster, or one in a flush, refused reports that it could have published in time | fixed |
