@@ -102,3 +102,10 @@ It costs a new cluster up to 3 s before it is ready, and gains nothing where the
 
 `AOTCompileEagerly` was tried once more, now that the training's classes are initialised. It took 10 CPU seconds more before the load, and none less under it. Compiling without speculation spared nine tenths of the methods that are thrown away,
 and hardly a compilation. What is left is flat, and most of it needs real sockets, logs and a coast of full size.
+
+## Other faults, afterwards
+
+These are one run each of `harbor-watch faults --objects 3000`, precompiled, on nine cores. `hand-back` stalled for 108 ms. `reboot-all` stalled for 3.7 s and saved everything; nothing was done for it but the heap's rests.
+
+**`starved` failed.** Its timeline and logs put the victim's giving up of its workers 7 to 10 s into the starving, where the case allows 3. Everything was saved, with a worst p99 of 0.3 s.
+No node was starting then, so the new excuse should have played no part. The case was not run again, nor on 0.14.0, so the cause is not known.
