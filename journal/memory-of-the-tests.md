@@ -34,3 +34,5 @@ Seeded tests were suspected of depending on the order of hash tables. A sum of a
 the controller, the picture and the simulations, only one differed, which counts allocated bytes.
 
 Two tests still need some speed. With their six cores shared among dozens of busy processes, `FullClusterTest` ran out of its ten minutes, and a case of `FaultSuiteTest` saved 470 reports of the 1,000 that it needs.
+
+Two full runs at once then left at least 33 GB free. One unit test of the console, which builds 900,000 points, overran the runner's default of 5 s in one of them. That limit only ends hangs, and is now 60 s.

@@ -29,6 +29,8 @@ export default defineConfig(({ mode }) => ({
     root: '.',
     // Each file of browser tests runs a cluster and a browser.
     maxWorkers: '15%',
+    // It only ends a hang. One test builds a million points, which takes over 5 s on busy cores.
+    testTimeout: 60_000,
     // A node would take 2.5 GiB at once. Its heap may still grow as far as usual.
     env: { HARBOR_WATCH_JAVA_OPTS: '-Xms384m -Xmn192m' },
   },

@@ -1,9 +1,9 @@
-# In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second
+# In a deep shortage of CPU, accepted reports can still take up to 30 s, above all while a node comes back
 
-- State: fixed
+- State: open
 - Kind: overload
 - Found by: the yardstick
-- Test: `BusyGatewayTest.aRefusalWaitsForNoWorker`, `FloodedGatewayTest.whatASensorBringsFirstFromAnotherNodeIsReadWhileItsSendersFloodIsShed`
+- Test: none, since it takes real processes. `testing/benchmarks/yardstick storm --node-cores 2 --insist` shows it
 
 This was what was left of [the collapse](plain-senders-collapse-the-cluster.md). A report whose attempt had no answer counts from that attempt. `testing/benchmarks/yardstick storm --node-cores 3 --insist` had a worst 10 s p99 of 28 s, with 45,000 attempts unanswered.
 

@@ -31,6 +31,8 @@ public final class Replay implements Feed.Input {
     @Override
     public void run(Feed feed) throws IOException, InterruptedException {
         timeline.names().forEach(feed::submit);
+        // An alert that came before its ship's name would be shown without it.
+        feed.sendNames();
         long shiftMs = skipWhatWasSent(feed.resumption());
         var batch = new Observations();
         while (timeline.hasNext()) {
