@@ -787,6 +787,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [full-worker-saves-unshown-object](full-worker-saves-unshown-object.md) | A full worker answers "saved" for an object that it will never show | fixed |
 | [history-starves-on-busy-cores](history-starves-on-busy-cores.md) | On nodes with no spare CPU, reads of stored observations get no answer, and a backup takes minutes | fixed |
 | [late-on-separate-machines](late-on-separate-machines.md) | In a simulation of overloaded machines that differ sixfold in speed, accepted reports take over 3 s | **open** |
+| [light-burst-refused-beside-a-flood](light-burst-refused-beside-a-flood.md) | As another token's flood begins, a light sender that posts in batches can get 429 | **open** |
 | [loaded-handover-is-late](loaded-handover-is-late.md) | A handover that takes over 4 s, or over 3 s under a light load, delays accepted reports by as long | **open** |
 | [mute-needs-the-controller](mute-needs-the-controller.md) | Without the controller, an admin cannot mute a sensor that floods the cluster | **open** |
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
@@ -800,8 +801,9 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [plain-senders-collapse-the-cluster](plain-senders-collapse-the-cluster.md) | With a little too little CPU, senders that time out and resend delay accepted reports by up to 30 s | fixed |
 | [queue-after-a-fault-is-called-overload](queue-after-a-fault-is-called-overload.md) | Reports that have waited 3 s through a fault can be refused as `overload` by a worker with time for them | **open** |
 | [reads-queue-beyond-their-callers](reads-queue-beyond-their-callers.md) | On nodes with no spare CPU, a read of the past could wait with neither an answer nor a refusal | fixed |
+| [refusal-of-a-slow-upload-is-late](refusal-of-a-slow-upload-is-late.md) | In a flood, a 429 can take 2 s or more | **open** |
 | [report-in-doubt-without-deadline](report-in-doubt-without-deadline.md) | In a flood, resent reports were refused, and so stayed in doubt, though their worker could have saved them in time | fixed |
-| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports take up to 9 s around a node's death, and up to 30 s if senders resend refused lines each second | fixed |
+| [resends-are-late-in-a-deep-shortage](resends-are-late-in-a-deep-shortage.md) | In a deep shortage of CPU, accepted reports can still take up to 30 s, above all while a node comes back | **open** |
 | [resends-through-a-balancer-can-be-late](resends-through-a-balancer-can-be-late.md) | If a node dies in an overload, what sensors resend through a balancer can be refused, and saved over 3 s after its first attempt | **open** |
 | [returning-node-is-slow-to-help](returning-node-is-slow-to-help.md) | Under a heavy load, a node that returns can take most of a minute to help, or be given work too soon | **open** |
 | [returning-site-restarts-workers](returning-site-restarts-workers.md) | When a site comes back from a power cut, the other sites' workers start again, and a busy cluster refuses reports for up to 40 s | **open** |
@@ -1058,6 +1060,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [alert-list-opens-at-its-end](alert-list-opens-at-its-end.md) | With over 200 alerts waiting, the list opens at its last row, and jumps back there | fixed |
 | [alert-log-lacks-close-and-shelving](alert-log-lacks-close-and-shelving.md) | An alert's open log lacks a colleague's close, and shelving leaves no line | fixed |
 | [alert-names-zone-by-id](alert-names-zone-by-id.md) | An alert names its zone by an id that the console shows nowhere else | fixed |
+| [alert-never-learns-a-later-name](alert-never-learns-a-later-name.md) | An alert that is raised before its ship's name is known shows only her MMSI, until it changes or the console is reloaded | **open** |
 | [changed-role-needs-reload](changed-role-needs-reload.md) | A change of role at the provider changed the console's buttons only after a reload | fixed |
 | [closed-call-shown-as-cancelled](closed-call-shown-as-cancelled.md) | An open log said that a call was cancelled when a colleague had only closed it | fixed |
 | [colleague-is-not-told-of-a-change](colleague-is-not-told-of-a-change.md) | An officer is not told when their sector is deleted, or when an End is undone | **open** |
@@ -1231,6 +1234,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [recording-mixes-with-real-ships](recording-mixes-with-real-ships.md) | `feed` replays a recording among the real ships without asking | fixed |
 | [refusal-not-durable](refusal-not-durable.md) | A power cut can lose both a feed's refused report and the record of its refusal | fixed |
 | [repeated-imo-drops-late-destination](repeated-imo-drops-late-destination.md) | After a repeated IMO number, a late but newer destination was answered as saved and dropped | fixed |
+| [replay-alerts-before-its-names](replay-alerts-before-its-names.md) | An exercise's first alert could lack its ship's name | fixed |
 | [restarted-output-leaves-distress-target](restarted-output-leaves-distress-target.md) | `nmea` and `asterix` never took back a target that went while they restarted | fixed |
 | [restarted-output-reuses-numbers](restarted-output-reuses-numbers.md) | A restart of `nmea` gives targets' numbers to other boats at once | fixed |
 | [saved-row-reported-muted](saved-row-reported-muted.md) | Saved reports are reported as refused, if their sensor is muted while replies are lost | fixed |
