@@ -18,7 +18,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [heirs-and-the-flush](heirs-and-the-flush.md) | Why does a lost site refuse reports in a flush? | Uneven heirs, a second takeover, a growing heap and slow successors | In part |
 | [ids-through-an-outage](ids-through-an-outage.md) | How does a nameless ship keep its id through an outage? | Old and new tracks are matched jointly | Yes; its aim was missed |
 | [impatient-senders](impatient-senders.md) | Why are accepted reports late in a deep shortage? | Their earlier attempts had timed out, so such senders' old bodies are refused | No |
-| [refusing-at-the-gate](refusing-at-the-gate.md) | How is promise 3 kept with too little CPU? | A place is held until its answer, and refusals wait for no worker | Yes |
+| [refusing-at-the-gate](refusing-at-the-gate.md) | How is promise 3 kept with too little CPU? | A place is held until its answer, and refusals wait for no worker. It holds down to four cores | In part |
 | [main-job](main-job.md) | What is made fast? | The p99 to a client, then CPU | Yes |
 | [first-version](first-version.md) | What is the baseline? | Commit ed44447 | Yes |
 | [simulator](simulator.md) | How is traffic made fair and awkward? | Objects keep clear, and sensors have quirks | Yes |
@@ -41,7 +41,7 @@ Two beliefs in the older entries were later [disproved](studies-of-0.5.0.md): th
 | [second-redesigns-under-trial](second-redesigns-under-trial.md) | Do the later redesigns of 0.14.0 hold beside 0.13.0? | Yes, after three fixes | Yes |
 | [late-in-a-cold-overload](late-in-a-cold-overload.md) | Why were a new national cluster's first seconds late? | Mostly the load, which started late; also resends, which got their time anew | Yes |
 | [memory-of-the-tests](memory-of-the-tests.md) | Why did the tests take 100 GB? | Each node took its whole heap at once; now 55 GB | Yes |
-| [cost-of-0.15.0](cost-of-0.15.0.md) | What did the fixes cost? | About 4% of the storm's work for the CPU | Yes |
+| [cost-of-0.15.0](cost-of-0.15.0.md) | What did the fixes cost? | About a tenth of the storm's work for the CPU | Yes |
 
 ## Logs, commits and the cluster
 

@@ -81,3 +81,17 @@ Refusing whole sensors, and always the same ones, might mend that. It was not tr
 
 The independent test's radars, with the build of run 5, had a worst p99 of 0.37 s on three cores and saved all. With a fifth more reports on two cores they had 0.52 s, and saved 91%. No attempt went unanswered in either.
 The build of run 15 had 0.82 s on three cores, and saved all. Another run had 11.4 s and saved 22%. It asked for 300 lines a request, at which that test puts all its 54,000 ships in one spot.
+
+## The last build on a quiet host
+
+These are whole storms on 874d3ebc, four at a time on separate cores, with no CPU withheld. Each cell has the worst 10 s p99 of accepted reports, and then the shares that were refused at least once and never saved. None lost or doubled a report.
+
+| cores | a kill, seed 1702 | a kill and `--insist`, 1701 | `--insist` and no kill, 1703 |
+| --- | --- | --- | --- |
+| 6 | 0.7 s; 0.82%, 0 | 0.4 s; 0.01%, 0.01% | 0.12 s; 0, 0 |
+| 4 | 0.7 s; 0.55%, 0.01% | 1.2 s; 5.9%, 0.05% | 0.9 s; 0.65%, 0 |
+| 3 | **5.2 s**; 38%, 11% | **29.4 s**; 63%, 55% | 1.2 s; 53%, 33% |
+| 2 | **29.8 s**; 91%, 91% | **28.9 s**; 92%, 92% | **30.3 s**; 92%, 92% |
+
+So the promise holds on four cores and more. On three it holds through the flush and the kill, and breaks once the killed node starts again on the same cores. On two, the run that was read kept it until the flush, but saved only 11,000 to 18,000 a second,
+where run 7 saved 72,600. A busy host is therefore not the cause. The changes since that run are the first suspects. In the four worst runs the load also ran out of files. A takeover on six cores still refuses a little.

@@ -10,7 +10,7 @@ This was what was left of [the collapse](plain-senders-collapse-the-cluster.md).
 There were three causes. [The window was no bound](window-is-no-bound.md). Each refusal waited for the workers to say which of its lines were repeats. And what was under way at a node that died was refused at the next, and saved many seconds later.
 [Refusing at the gate](../refusing-at-the-gate.md) addresses each, and has the runs.
 
-It is mended only in part. The last build had 15.6 s on three cores while the killed node came back, and 30 s on two cores of a busy host from the flush on. Neither was traced.
+It is mended only in part. The last build had 15.6 s on three cores while the killed node came back, and 30 s on two cores of a busy host from the flush on. Neither was traced. [A quiet host](../refusing-at-the-gate.md#the-last-build-on-a-quiet-host) shows both too.
 
 An earlier gateway [refused the old reports of senders that gave up](../impatient-senders.md). That took the worst 10 s from 12 s to 3.1 and 6.7 s, but did nothing for senders that insist, and it is gone.
 [Another case](resends-through-a-balancer-can-be-late.md) concerns sensors that are heard at every node.
