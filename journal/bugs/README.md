@@ -793,6 +793,7 @@ One that is shown to have no fix has a line `Manual`, which names the page that 
 | [narrow-link-collapses-cluster](narrow-link-collapses-cluster.md) | Links between nodes that are too narrow, or that lose packets under Reno, collapse the cluster | fixed |
 | [narrow-link-is-late](narrow-link-is-late.md) | As a link narrows, a reader can get accepted reports after 3 s | fixed |
 | [narrow-links-stall-and-save-less](narrow-links-stall-and-save-less.md) | On links with about half of what they need, connections stall, leaders resign, and too little is saved | **open** |
+| [national-service-is-late-with-a-site-lost](national-service-is-late-with-a-site-lost.md) | In the national service's worst ten seconds, accepted reports can take 3 to 3.5 s | **open** |
 | [nearly-full-disks-empty-picture-unannounced](nearly-full-disks-empty-picture-unannounced.md) | With nearly full disks the picture freezes and then empties, while officers are told that it is live | fixed |
 | [new-cluster-refuses-first-seconds](new-cluster-refuses-first-seconds.md) | A new cluster under a heavy load refuses part of its first seconds | **open** |
 | [old-expiry-refuses-timely-reports](old-expiry-refuses-timely-reports.md) | After fast clocks are corrected, one sender's earlier expiries make a shard refuse others' timely reports | fixed |
